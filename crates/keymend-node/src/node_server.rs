@@ -77,13 +77,7 @@ impl NodeServer {
             entries.into_iter().map(|(key_id, entry)| (key_id, Arc::new(entry))).collect();
         let (mut cluster_store, cluster) = ClusterStore::load_state(&directory, file_state)?;
         let file_changes = std::mem::take(&mut cluster_store.file_changes);
-        let data = StoredData::new(
-            directory,
-            store,
-            &entries,
-            cluster_store,
-            cluster.list_stored_changes(),
-        );
+        let data = StoredData::new(directory, store, &entries, cluster_store);
         let markers = MarkerFiles::new(&config.data_directory);
         let history =
             StoreHistory { has_lost_store: data.has_lost_store, marker: markers.load_marker() };

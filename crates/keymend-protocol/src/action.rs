@@ -11,6 +11,7 @@ use crate::api::{ErrorCode, RequestError, Response};
 use crate::cluster::SignedChange;
 use crate::encoding::hex_array;
 use crate::key::KeyEntry;
+use crate::link::ClusterWrite;
 use crate::message::{Frame, Message};
 use crate::route::{Answer, RouteMessage};
 use crate::schedule::JobResult;
@@ -68,12 +69,12 @@ pub enum Action {
         /// Replaces the stored entry; `None` deletes it.
         entry: Option<Arc<KeyEntry>>,
     },
-    /// Replace the stored cluster state, fsync, then call [`crate::Node::handle_write_finished`].
+    /// Update the stored cluster state, fsync, then call [`crate::Node::handle_write_finished`].
     PersistCluster {
         /// Identifies the write.
         write_id: WriteId,
-        /// Every change, for [`crate::cluster::ClusterState::from_stored_changes`].
-        changes: Vec<SignedChange>,
+        /// The content.
+        write: ClusterWrite,
     },
     /// Store this for [`crate::Node::load_store_history`], in the order of these actions (R8).
     /// Nothing waits for the write.

@@ -1,8 +1,8 @@
 //! A node's data directory: its lock, its identity file and its cluster state file.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::fs::{self, File, OpenOptions};
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -18,7 +18,7 @@ use crate::file::{
 };
 use crate::header::{DIRECTORY_FORMAT_VERSION, FileHeader, HEADER_LENGTH};
 use crate::shares::create_share_file;
-use crate::watched_file::FileStamp;
+use crate::watched_file::{FileStamp, stamp_file};
 use crate::{SealingKey, StoreError};
 
 const IDENTITY_FILE_NAME: &str = "identity";
@@ -165,6 +165,27 @@ impl DataDirectory {
         self.write_file(part.get_file_name(), &content)
     }
 
+    /// Durably appends `bytes` to [`ClusterStatePart::Recent`], which this process has last written
+    /// as empty. After a failure, it must do so again. Calls must not overlap.
+    pub fn append_cluster_state(&self, bytes: &[u8]) -> Result<(), StoreError> {
+        let name = ClusterStatePart::Recent.get_file_name();
+        let (path, expected) =
+            (self.path.join(name), self.lock_stamps().get(name).copied().flatten());
+        let append_frame = || {
+            let mut file = OpenOptions::new().append(true).open(&path)?;
+            // D2: the new stamp would hide that change.
+            if Some(FileStamp::from_metadata(&file.metadata()?)) != expected {
+                return Err(io::Error::other("another process has changed the file"));
+            }
+            let length = (bytes.len() as u64).to_le_bytes();
+            let result =
+                file.write_all(&[&length, &blake3::hash(bytes).as_bytes()[..], bytes].concat());
+            self.lock_stamps().insert(name, Some(stamp_file(&file)?));
+            result.and_then(|()| file.sync_data())
+        };
+        append_frame().add_context("append to", &path)
+    }
+
     /// D2: returns the directory, identity file or cluster state file that another process has
     /// removed, replaced or modified, if there is one.
     pub fn find_changed_file(&self) -> Option<PathBuf> {
@@ -216,7 +237,7 @@ impl fmt::Debug for DataDirectory {
 pub enum ClusterStatePart {
     /// The state at some earlier time.
     Base,
-    /// The changes since then.
+    /// What was appended since then, up to the first torn or damaged append.
     Recent,
 }
 
@@ -226,7 +247,15 @@ impl ClusterStatePart {
     fn read_content(self, directory_path: &Path, header: &FileHeader) -> Option<Vec<u8>> {
         let content = fs::read(directory_path.join(self.get_file_name())).ok()?;
         let (checksum, state) = content.strip_prefix(&*header.encode())?.split_first_chunk()?;
-        (blake3::hash(state).as_bytes() == checksum).then(|| state.to_vec())
+        if blake3::hash(b"").as_bytes() != checksum {
+            return (blake3::hash(state).as_bytes() == checksum).then(|| state.to_vec());
+        }
+        let (mut frames, mut appended) = (state, Vec::new());
+        while let Some((bytes, remainder)) = split_frame(frames) {
+            appended.extend_from_slice(bytes);
+            frames = remainder;
+        }
+        Some(appended)
     }
 
     fn get_file_name(self) -> &'static str {
@@ -235,6 +264,14 @@ impl ClusterStatePart {
             Self::Recent => "cluster-state-recent",
         }
     }
+}
+
+/// Returns the first appended bytes in `frames` and the later frames, unless it is torn or damaged.
+fn split_frame(frames: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, frames) = frames.split_first_chunk()?;
+    let (checksum, frames) = frames.split_first_chunk()?;
+    let parts = frames.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
+    (blake3::hash(parts.0).as_bytes() == checksum).then_some(parts)
 }
 
 /// The content of an identity file whose header is intact.

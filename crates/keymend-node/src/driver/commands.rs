@@ -34,7 +34,15 @@ impl Driver {
 
     fn get_cluster_snapshot(&mut self) -> Arc<ClusterState> {
         let state = self.node.get_cluster_state();
-        self.cluster_snapshot.take_if(|copy| copy.get_digest() != state.get_digest());
+        if let Some(copy) = &mut self.cluster_snapshot
+            && copy.get_digest() != state.get_digest()
+        {
+            match Arc::get_mut(copy) {
+                Some(copy) => copy.update_copy(state),
+                // A request still reads it.
+                None => self.cluster_snapshot = None,
+            }
+        }
         Arc::clone(self.cluster_snapshot.get_or_insert_with(|| state.clone().into()))
     }
 

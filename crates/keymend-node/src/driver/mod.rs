@@ -303,8 +303,8 @@ impl Driver {
             Action::PersistKey { write_id, key_id, entry } => {
                 self.writes.push((write_id, Write::Key(key_id, entry)));
             }
-            Action::PersistCluster { write_id, changes } => {
-                self.writes.push((write_id, Write::Cluster(changes)));
+            Action::PersistCluster { write_id, write } => {
+                self.writes.push((write_id, Write::Cluster(write)));
             }
             Action::Dial { node_id, address } => self.dial_peer(node_id, address),
             Action::RestartSession { link_id, node_id } => {

@@ -1,23 +1,22 @@
-//! The stored cluster state: a base that is seldom rewritten, and the changes since.
+//! The stored cluster state: a base that is seldom rewritten, and the writes that were appended since.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use keymend_protocol::cluster::{Approval, Change, ChangeError, ClusterState, SignedChange};
+use keymend_protocol::cluster::{ChangeError, ClusterState, SignedChange};
 use keymend_protocol::encoding::decode_json_strictly;
+use keymend_protocol::link::ClusterWrite;
 use keymend_store::{ClusterStatePart, DataDirectory, SealingKey, StoreError};
 
 use crate::{Config, NodeError};
 
-/// The size of the recent changes beyond which they become part of the base.
-const MAX_RECENT_BYTES: usize = 32 * 1024;
-
-/// Knows which changes the base file contains.
+/// Knows what the files of the cluster state contain.
 pub(crate) struct ClusterStore {
-    /// By body. An omitted change of the base can return with the approvals of the new quorum (T6).
-    base_approvals: BTreeMap<Arc<str>, Vec<Approval>>,
+    /// The result of all queued writes.
+    changes: Vec<SignedChange>,
+    /// How many of them the files contain, if this process can append to those.
+    stored_count: Option<usize>,
+    has_base: bool,
     /// The changes that only the cluster file had at the start. The audit log needs them.
     pub file_changes: Vec<SignedChange>,
+    has_file_entries: bool,
 }
 
 impl ClusterStore {
@@ -28,8 +27,9 @@ impl ClusterStore {
     ) -> Result<(Self, ClusterState), NodeError> {
         let (mut store, state) = Self::read_state(directory, file_state)?;
         // The cluster file still holds the new changes, so a full disk need not prevent the start.
-        let result = if store.base_approvals.is_empty() || !store.file_changes.is_empty() {
-            store.write_state(directory, &state.list_stored_changes())
+        let result = if !store.has_base || !store.file_changes.is_empty() || store.has_file_entries
+        {
+            store.rewrite_state(directory)
         } else {
             directory.raise_format()
         };
@@ -54,11 +54,14 @@ impl ClusterStore {
         file_state: ClusterState,
     ) -> Result<(Self, ClusterState), NodeError> {
         let read_changes = |part| -> Result<Vec<SignedChange>, ChangeError> {
-            let bytes = read_part(part);
-            Ok(bytes.map_or(Ok(Vec::new()), |bytes| decode_json_strictly(&bytes))?)
+            let bytes = read_part(part).unwrap_or_default();
+            let lines = bytes.split(|byte| *byte == b'\n').filter(|line| !line.is_empty());
+            let writes: Result<Vec<Vec<_>>, _> = lines.map(decode_json_strictly).collect();
+            Ok(writes?.concat())
         };
-        let (base, mut recent) =
-            (read_changes(ClusterStatePart::Base)?, read_changes(ClusterStatePart::Recent)?);
+        // A running node that rewrites the base then empties the other file, so that is read first.
+        let mut recent = read_changes(ClusterStatePart::Recent)?;
+        let base = read_changes(ClusterStatePart::Base)?;
         let file_changes = file_state.list_portable_changes();
         // T6: the stored state goes first, because it pins the newest link of the operator chain.
         let mut state = match base.as_slice() {
@@ -67,65 +70,62 @@ impl ClusterStore {
         };
         state.restore_vote_record(&recent)?;
         recent.retain(|change| !change.is_vote_record());
-        // The file of recent changes can predate a rotation, so only a parse error matters.
+        // A rotation can have omitted a recent change, so only a parse error matters.
         let mut errors = state.merge_changes(&recent).refused.into_iter().map(|(_, error)| error);
         if let Some(error) = errors.find(|error| matches!(error, ChangeError::Malformed(_))) {
             return Err(error.into());
         }
-        // T6: it also has the omitted changes that this node has since taken from its peers.
         state.add_omissions(&recent);
         let outcome = state.merge_submission(&file_changes);
         for (change, error) in outcome.refused {
             tracing::warn!(%change, %error, "ignored a change of the cluster file");
         }
-        let mut file_changes =
-            if base.is_empty() { list_changes(&state) } else { outcome.accepted };
-        file_changes.retain(|change| !change.is_entry());
-        Ok((Self { base_approvals: index_approvals(&base), file_changes }, state))
+        let accepted =
+            if base.is_empty() { state.list_portable_changes() } else { outcome.accepted };
+        let (entries, file_changes): (Vec<_>, _) =
+            accepted.into_iter().partition(SignedChange::is_entry);
+        let store = Self {
+            changes: state.list_stored_changes(),
+            stored_count: None,
+            has_base: !base.is_empty(),
+            file_changes,
+            has_file_entries: !entries.is_empty(),
+        };
+        Ok((store, state))
+    }
+
+    /// Adds `write` to what the next [`Self::write_state`] stores.
+    pub fn queue_write(&mut self, write: &ClusterWrite) {
+        self.stored_count.take_if(|_| write.is_complete);
+        write.apply_to(&mut self.changes);
+    }
+
+    /// Durably stores the queued writes. After a start or a failure, the end of the appended writes
+    /// can be torn, so both files are written again.
+    pub fn write_state(&mut self, directory: &DataDirectory) -> Result<(), StoreError> {
+        let Some(stored_count) = self.stored_count.take() else {
+            return self.rewrite_state(directory);
+        };
+        directory.append_cluster_state(&encode_line(&self.changes[stored_count..]))?;
+        self.stored_count = Some(self.changes.len());
+        Ok(())
     }
 
     /// D2: writes both files again, whatever they contain.
-    pub fn rewrite_state(
-        &mut self,
-        directory: &DataDirectory,
-        changes: &[SignedChange],
-    ) -> Result<(), StoreError> {
-        self.base_approvals.clear();
-        self.write_state(directory, changes)?;
-        directory.write_cluster_state(ClusterStatePart::Recent, b"[]")
-    }
-
-    /// Durably stores `changes`, which are the whole state.
-    pub fn write_state(
-        &mut self,
-        directory: &DataDirectory,
-        changes: &[SignedChange],
-    ) -> Result<(), StoreError> {
-        let write_part = |part, changes: &[&SignedChange]| {
-            directory.write_cluster_state(
-                part,
-                &serde_json::to_vec(changes).expect("changes are valid JSON"),
-            )
-        };
-        let recent: Vec<_> = changes
-            .iter()
-            .filter(|change| self.base_approvals.get(&change.body) != Some(&change.approvals))
-            .collect();
-        let recent_bytes: usize = recent.iter().map(|change| change.body.len()).sum();
-        // T6: only the base can hold a rotation together with the changes that it omits.
-        let is_rotation =
-            |change: &&SignedChange| matches!(change.parse_body(), Ok(Change::Rotation { .. }));
-        if !self.base_approvals.is_empty()
-            && recent_bytes <= MAX_RECENT_BYTES
-            && !recent.iter().any(is_rotation)
-        {
-            return write_part(ClusterStatePart::Recent, &recent);
-        }
-        // The file of recent changes can stay, because merging a change twice has no effect.
-        write_part(ClusterStatePart::Base, &changes.iter().collect::<Vec<_>>())?;
-        self.base_approvals = index_approvals(changes);
+    pub fn rewrite_state(&mut self, directory: &DataDirectory) -> Result<(), StoreError> {
+        self.stored_count = None;
+        directory.write_cluster_state(ClusterStatePart::Base, &encode_line(&self.changes))?;
+        // A crash before this is harmless, because merging a change twice has no effect.
+        directory.write_cluster_state(ClusterStatePart::Recent, b"")?;
+        self.stored_count = Some(self.changes.len());
         Ok(())
     }
+}
+
+fn encode_line(changes: &[SignedChange]) -> Vec<u8> {
+    let mut line = serde_json::to_vec(changes).expect("changes are valid JSON");
+    line.push(b'\n');
+    line
 }
 
 /// Returns the cluster state with which the node of `config` would start. It may be running.
@@ -142,20 +142,14 @@ pub fn read_starting_state(
     Ok(ClusterStore::merge_parts(read_part, file_state)?.1)
 }
 
-fn index_approvals(changes: &[SignedChange]) -> BTreeMap<Arc<str>, Vec<Approval>> {
-    changes.iter().map(|change| (change.body.clone(), change.approvals.clone())).collect()
-}
-
-/// Returns every valid change of `state`.
-pub(crate) fn list_changes(state: &ClusterState) -> Vec<SignedChange> {
-    state.get_changes().values().cloned().collect()
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::path::Path;
+
     use keymend_crypto::identity::SigningKey;
     use keymend_protocol::ClusterId;
-    use keymend_protocol::cluster::{MoveRate, OperatorSet, Record};
+    use keymend_protocol::cluster::{Change, MoveRate, OperatorSet, Record};
 
     use super::*;
 
@@ -194,7 +188,7 @@ mod tests {
                         signed.body.replace(r#"{"sequence"#, r#"{"a":1,"sequence"#).into();
                 }
                 signed.add_approval(&operator);
-                let mut changes = serde_json::json!([list_changes(&file_state)[0], signed]);
+                let mut changes = serde_json::json!([file_state.list_stored_changes()[0], signed]);
                 if !is_in_body {
                     changes[1]["a"] = 1.into();
                 }
@@ -228,7 +222,11 @@ mod tests {
                 (approve_change(&change, &[&new_operator]), 1, 0),
             ] {
                 assert_eq!(state.merge_changes(&changes).refused, []);
-                store.write_state(&directory, &state.list_stored_changes()).unwrap();
+                store.queue_write(&ClusterWrite { changes: changes.into(), is_complete: false });
+                if is_in_base {
+                    store.rewrite_state(&directory).unwrap();
+                }
+                store.write_state(&directory).unwrap();
                 let (_, loaded) = ClusterStore::load_state(&directory, file_state.clone()).unwrap();
                 let expected = MoveRate { sequence: expected_sequence, keys_per_second: 1 };
                 assert_eq!(loaded.get_move_rate(), expected);
@@ -237,27 +235,56 @@ mod tests {
         }
     }
 
-    #[test]
-    fn every_written_state_is_loaded_again_across_rewrites_of_the_base() {
+    /// Writes 12 changes, with a complete write as the 7th, and passes each state to `check_state`.
+    fn write_changes(mut check_state: impl FnMut(&Path, &dyn Fn() -> u64, u64)) {
         let operator = SigningKey::from_seed(&[1; 32]);
-        let (_path, directory, file_state) = create_directory(&operator);
-        let cluster_id = file_state.get_cluster_id();
+        let (path, directory, file_state) = create_directory(&operator);
         let (mut store, mut state) =
             ClusterStore::load_state(&directory, file_state.clone()).unwrap();
+        let load_sequence = || {
+            let (_, loaded) = ClusterStore::read_state(&directory, file_state.clone()).unwrap();
+            loaded.get_move_rate().sequence
+        };
         for sequence in 1..=12 {
-            // About 10 KB per change.
-            let records = vec![Record::MoveRate(MoveRate { sequence, keys_per_second: 1 }); 200];
-            let mut change =
-                SignedChange::encode_change(None, &Change::Records { cluster_id, records });
-            change.add_approval(&operator);
-            state.merge_changes(&[change]);
-            store.write_state(&directory, &state.list_stored_changes()).unwrap();
-            let (_, loaded) = ClusterStore::load_state(&directory, file_state.clone()).unwrap();
-            assert_eq!(
-                (loaded.get_digest(), loaded.get_move_rate().sequence),
-                (state.get_digest(), sequence)
-            );
+            let change = state.propose_records(vec![state.propose_move_rate(1)]);
+            let mut changes = state.merge_changes(&approve_change(&change, &[&operator])).accepted;
+            if sequence == 7 {
+                changes = state.list_stored_changes();
+            }
+            store.queue_write(&ClusterWrite { changes, is_complete: sequence == 7 });
+            if store.write_state(&directory).is_err() {
+                store.write_state(&directory).unwrap();
+            }
+            check_state(path.path(), &load_sequence, sequence);
         }
-        assert!(store.base_approvals.len() > 8);
+    }
+
+    #[test]
+    fn only_a_complete_write_replaces_the_base() {
+        let mut bases = Vec::new();
+        write_changes(|path, load_sequence, sequence| {
+            assert_eq!(load_sequence(), sequence);
+            bases.push(fs::read(path.join("cluster-state")).unwrap());
+        });
+        bases.dedup();
+        assert_eq!(bases.len(), 2);
+    }
+
+    /// D2: the write after a change of the file fails, and its repetition restores everything.
+    #[test]
+    fn torn_or_damaged_write_ends_the_appended_writes() {
+        write_changes(|path, load_sequence, sequence| {
+            assert_eq!(load_sequence(), sequence);
+            let path = path.join("cluster-state-recent");
+            let mut content = fs::read(&path).unwrap();
+            match sequence {
+                3 => content.truncate(content.len() - 1),
+                10 => *content.last_mut().unwrap() ^= 1,
+                _ => return,
+            }
+            fs::remove_file(&path).unwrap();
+            fs::write(&path, content).unwrap();
+            assert_eq!(load_sequence(), sequence - 1);
+        });
     }
 }

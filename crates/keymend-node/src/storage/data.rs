@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use keymend_protocol::KeyId;
-use keymend_protocol::cluster::SignedChange;
 use keymend_protocol::key::KeyEntry;
 use keymend_store::{DataDirectory, ShareStore, StoreError, WriteOperation};
 use zeroize::Zeroizing;
@@ -16,22 +15,20 @@ use super::{ClusterStore, MarkerFiles};
 pub(crate) struct StoredData {
     directory: DataDirectory,
     pub(super) store: ShareStore,
-    cluster_store: ClusterStore,
+    pub(super) cluster_store: ClusterStore,
     /// The durable entries. The node refers to the same allocations.
     entries: BTreeMap<KeyId, Arc<KeyEntry>>,
-    changes: Vec<SignedChange>,
     /// R8: whether this incarnation has ever found its store not whole.
     pub has_lost_store: bool,
 }
 
 impl StoredData {
-    /// `entries` and `changes` are what was loaded from `store` and `cluster_store`.
+    /// `entries` are what was loaded from `store`.
     pub fn new(
         directory: DataDirectory,
         store: ShareStore,
         entries: &[(KeyId, Arc<KeyEntry>)],
         cluster_store: ClusterStore,
-        changes: Vec<SignedChange>,
     ) -> Self {
         Self {
             // A full disk can keep `load_entries` from recording a loss.
@@ -41,15 +38,12 @@ impl StoredData {
             store,
             cluster_store,
             entries: entries.iter().cloned().collect(),
-            changes,
         }
     }
 
-    /// Durably replaces the cluster state.
-    pub(super) fn write_changes(&mut self, changes: &[SignedChange]) -> Result<(), StoreError> {
-        self.cluster_store.write_state(&self.directory, changes)?;
-        self.changes = changes.to_vec();
-        Ok(())
+    /// Durably stores the queued writes of the cluster state.
+    pub(super) fn write_changes(&mut self) -> Result<(), StoreError> {
+        self.cluster_store.write_state(&self.directory)
     }
 
     /// Durably replaces or deletes `entries`.
@@ -110,7 +104,7 @@ impl StoredData {
     pub(super) fn restore_files(&mut self) -> Result<(), StoreError> {
         if self.directory.find_changed_file().is_some() {
             self.directory.restore_identity()?;
-            self.cluster_store.rewrite_state(&self.directory, &self.changes)?;
+            self.cluster_store.rewrite_state(&self.directory)?;
         }
         if self.store.find_changed_file().is_some() {
             let path = self.directory.get_path();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
-use keymend_protocol::cluster::SignedChange;
 use keymend_protocol::key::KeyEntry;
+use keymend_protocol::link::ClusterWrite;
 use keymend_protocol::{KeyId, WriteId};
 use keymend_store::StoreError;
 
@@ -32,8 +32,8 @@ pub(crate) struct StoreWriter {
 pub(crate) enum Write {
     /// Replaces or deletes a key's entry.
     Key(KeyId, Option<Arc<KeyEntry>>),
-    /// Replaces the cluster state.
-    Cluster(Vec<SignedChange>),
+    /// Updates the cluster state.
+    Cluster(ClusterWrite),
 }
 
 struct StorageThread {
@@ -105,26 +105,29 @@ impl StorageThread {
         }
     }
 
-    /// Stores the last write of each key and of the cluster state. That write supersedes the
-    /// earlier ones, so they share its outcome.
+    /// Stores the last write of each key, and all writes of the cluster state. A write supersedes
+    /// the earlier ones, so they share its outcome.
     fn commit_batch(&mut self, batch: &[(WriteId, Write)]) {
-        let (mut entries, mut changes) = (Vec::with_capacity(batch.len()), None);
+        let (mut entries, mut has_cluster_write) = (Vec::with_capacity(batch.len()), false);
         for (_, write) in batch {
             match write {
                 Write::Key(key_id, entry) => entries.push((*key_id, entry.clone())),
-                Write::Cluster(newer_changes) => changes = Some(newer_changes),
+                Write::Cluster(write) => {
+                    self.data.cluster_store.queue_write(write);
+                    has_cluster_write = true;
+                }
             }
         }
         let entries = BTreeMap::from_iter(entries);
         let is_intact = self.restore_files();
-        let has_written_cluster = changes.is_none_or(|changes| {
-            let result = is_intact.then(|| self.data.write_changes(changes));
+        let has_written_cluster = !has_cluster_write || {
+            let result = is_intact.then(|| self.data.write_changes());
             result.and_then(|result| self.check_result(result)).is_some()
-        });
+        };
         let has_written_keys = entries.is_empty() || (is_intact && self.write_entries(entries));
         // D2: a restart needs every file, so an acknowledgement does too.
         let is_intact = is_intact && self.restore_files();
-        let is_cluster_stored = has_written_cluster && (is_intact || changes.is_none());
+        let is_cluster_stored = has_written_cluster && (is_intact || !has_cluster_write);
         let are_keys_stored = has_written_keys && is_intact;
         let outcomes = batch.iter().map(|(write_id, write)| match write {
             Write::Key(..) => (*write_id, are_keys_stored),

@@ -12,6 +12,7 @@ mod erasure;
 mod gossip;
 mod input;
 mod page;
+mod persistence;
 mod process;
 mod pull;
 mod staging;
@@ -31,6 +32,7 @@ pub(crate) use connection::{broadcast_heartbeat, handle_link_opened, receive_fra
 pub(crate) use dial::record_dial_failure;
 pub(crate) use gossip::{Gossip, get_startup_status, handle_state_write, merge_submitted_changes};
 pub(crate) use input::{LinkTimer, handle_timer, start_links};
+pub use persistence::ClusterWrite;
 pub(crate) use process::ProcessKey;
 pub use process::ProcessProof;
 pub use pull::{PageHeader, PageRequest};

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use keymend_protocol::cluster::SignedChange;
 use keymend_protocol::{
     Action, AuditEvent, EntropySource, Instant, InvariantError, Job, Node, NodeConfig, NodeId,
     Priority, Time,
@@ -50,6 +51,8 @@ pub(super) struct Process {
     pub(super) writes: WriteQueue,
     pub(super) audit: AuditQueue,
     pub(super) catalog: CatalogQueue,
+    /// The result of all writes of the cluster state, durable or not.
+    written_changes: Vec<SignedChange>,
     started_at: Duration,
     /// The earliest queued [`Event::Timeout`].
     timeout_at: Option<Instant>,
@@ -141,6 +144,7 @@ impl Cluster {
             },
         );
         node.load_store_history(machine.disk.load_store_history());
+        let written_changes = node.get_cluster_state().list_stored_changes();
         self.processes.push(Some(Box::new(Process {
             machine_id,
             node,
@@ -149,6 +153,7 @@ impl Cluster {
             writes: WriteQueue::default(),
             audit: AuditQueue::default(),
             catalog: CatalogQueue::default(),
+            written_changes,
             started_at: self.queue.get_time(),
             timeout_at: None,
             jobs: Default::default(),
@@ -238,8 +243,9 @@ impl Cluster {
                     self.generations.record_entry(key_id, entry.as_deref());
                     process.writes.push(write_id, Write::Key(key_id, entry));
                 }
-                Action::PersistCluster { write_id, changes } => {
-                    process.writes.push(write_id, Write::Cluster(changes));
+                Action::PersistCluster { write_id, write } => {
+                    write.apply_to(&mut process.written_changes);
+                    process.writes.push(write_id, Write::Cluster(process.written_changes.clone()));
                 }
                 Action::PersistInventoryMarker(marker) => self.store_marker(machine_id, marker),
                 Action::Compute(job) => {

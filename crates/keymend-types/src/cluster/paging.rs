@@ -10,6 +10,10 @@ use crate::{ChangeDigest, ParseError};
 
 /// The JSON length of an approval, rounded up.
 const APPROVAL_LENGTH: usize = 224;
+/// A smaller state is copied faster than a change is verified.
+const MIN_INCREMENTAL_COUNT: usize = 1000;
+/// More changes take longer to verify than a large state takes to copy.
+const MAX_INCREMENTAL_BYTES: usize = 64 * 1024;
 const LOG_CURSOR_PREFIX: &str = "log-";
 
 /// A position among the changes. The operator chain comes first, so that a receiver can verify
@@ -64,7 +68,38 @@ pub struct ChangePage {
 
 type Item<'a> = (ChangeCursor, ChangeDigest, &'a SignedChange);
 
+impl SignedChange {
+    /// Returns the approximate length of the JSON encoding.
+    pub fn estimate_length(&self) -> usize {
+        self.body.len() + self.approvals.len() * APPROVAL_LENGTH
+    }
+}
+
 impl ClusterState {
+    /// Turns this earlier copy of `newer` into a current one, except for its vote record. In a large
+    /// state, the time depends only on the changes since the copy.
+    pub fn update_copy(&mut self, newer: &Self) {
+        // T6: which changes a rotation leaves as omitted ones depends on their order of arrival.
+        if self.changes.len() >= MIN_INCREMENTAL_COUNT
+            && self.get_operator_link() == newer.get_operator_link()
+        {
+            let is_missing = |digest: &_| self.get_portable_change(digest).is_none();
+            let range = (ChangeCursor::FIRST, None);
+            let page = newer.read_log_page(
+                &self.list_checkpoints(),
+                range,
+                MAX_INCREMENTAL_BYTES,
+                is_missing,
+            );
+            if page.next.is_none() {
+                self.merge_changes(&page.changes);
+            }
+        }
+        if self.get_digest() != newer.get_digest() {
+            self.clone_from(newer);
+        }
+    }
+
     /// Returns the valid changes from `start` up to `end` for which `is_missing` holds, without the log.
     ///
     /// The page has at most `max_bytes`, unless it consists of one larger change.
@@ -141,7 +176,7 @@ fn collect_page<'a>(
             return ChangePage { changes, next: Some(cursor) };
         }
         if is_missing(&digest) {
-            byte_count += change.body.len() + change.approvals.len() * APPROVAL_LENGTH;
+            byte_count += change.estimate_length();
             if byte_count > max_bytes && !changes.is_empty() {
                 return ChangePage { changes, next: Some(cursor) };
             }

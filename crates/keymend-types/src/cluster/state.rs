@@ -78,7 +78,10 @@ impl ClusterState {
             {
                 return Err(error);
             }
-            state.omitted.insert(digest, signed.clone());
+            // The new quorum can approve the same body again, if an earlier release proposed it.
+            if !state.changes.contains_key(&digest) {
+                state.omitted.insert(digest, signed.clone());
+            }
         }
         state.update_restrictions();
         Ok(state)

@@ -92,3 +92,88 @@ fn only_restrictions_confirmations_and_replacements_take_effect_before_their_com
     }
     assert!(!state.propose_rotation(create_operators([4, 5, 6])).is_pending_kind());
 }
+
+/// Returns a change with `records` and its entry, which the nodes 1 to 3 certify.
+fn commit_records(state: &ClusterState, records: Vec<Record>) -> [SignedChange; 2] {
+    let change = submit_change(state, &state.propose_records(records), &[1, 2]);
+    let Record::Layout(layout) = create_layout(1) else { unreachable!() };
+    let uncommitted = state.list_uncommitted_changes().map(|(digest, _)| digest);
+    let entry = LogEntry {
+        index: state.get_next_log_index(),
+        parents: state.get_log_heads().clone(),
+        layout: Placement::new(layout).unwrap().get_id(),
+        changes: uncommitted.chain([change.compute_digest()]).collect(),
+    };
+    let mut entry = entry.encode_entry();
+    entry.add_submission(&create_key(1), 1);
+    entry.approvals =
+        (101..=103).map(|seed| entry.sign_vote(VotePhase::Commit, &create_key(seed))).collect();
+    [change, entry]
+}
+
+fn commit_disabling(state: &ClusterState) -> [SignedChange; 2] {
+    let mut key_id = KeyId::MIN;
+    key_id.0[..8].copy_from_slice(&state.get_next_log_index().to_be_bytes());
+    commit_records(state, vec![state.propose_key_status(key_id, KeyStatus::Disabled)])
+}
+
+/// Returns a state of 5 nodes whose log has `entry_count` entries.
+fn create_log(entry_count: u64) -> ClusterState {
+    let mut state = ClusterState::create_cluster([0; 16], create_operators([1, 2, 3]));
+    let approve_node =
+        |id| state.propose_incarnation(NodeId(id), create_key(100 + id as u8).get_public_key(), 0);
+    let records = (1..=5).map(approve_node).chain([create_layout(1)]).collect();
+    let mut changes = commit_records(&state, records);
+    while state.get_next_log_index() < entry_count {
+        assert_eq!(state.merge_history(&changes, Admission::Pending).refused, []);
+        changes = commit_disabling(&state);
+    }
+    state
+}
+
+#[test]
+fn copy_receives_only_what_follows_its_checkpoints() {
+    let mut state = create_log(1100);
+    let mut copy = state.clone();
+    for _ in 0..3 {
+        state.merge_changes(&commit_disabling(&state));
+    }
+    let pending =
+        submit_change(&state, &state.propose_records(vec![create_client(1, &[])]), &[1, 2]);
+    state.merge_changes(&[pending]);
+    let range = (ChangeCursor::FIRST, None);
+    let page = state.read_log_page(&copy.list_checkpoints(), range, usize::MAX, |_| true);
+    assert_eq!(page.changes.len(), 7);
+    // A sender that is behind knows an earlier checkpoint.
+    let page = copy.read_log_page(&state.list_checkpoints(), range, usize::MAX, |_| true);
+    assert_eq!(page.changes.len(), 0);
+    copy.update_copy(&state);
+    assert_eq!(copy.list_portable_changes(), state.list_portable_changes());
+    let loaded =
+        ClusterState::from_stored_changes(state.get_cluster_id(), &state.list_stored_changes());
+    assert_eq!(loaded.unwrap().get_digest(), state.get_digest());
+}
+
+/// The method of the figures in `docs/scaling.md`.
+#[test]
+#[ignore = "a measurement, which takes a minute"]
+fn measure_a_change_in_a_long_log() {
+    fn measure<T>(description: &str, operation: impl FnOnce() -> T) -> T {
+        let start = std::time::Instant::now();
+        let result = operation();
+        println!("{description}: {:?}", start.elapsed());
+        result
+    }
+    let mut state = create_log(100_000);
+    let mut copy = measure("copy of the state", || state.clone());
+    for _ in 0..3 {
+        let changes = commit_disabling(&state);
+        measure("merge of one entry", || state.merge_history(&changes, Admission::Pending));
+        measure("update of the copy", || copy.update_copy(&state));
+    }
+    let stored = measure("list for a complete write", || state.list_stored_changes());
+    println!("stored bytes: {}", serde_json::to_vec(&stored).unwrap().len());
+    let loaded =
+        measure("load", || ClusterState::from_stored_changes(state.get_cluster_id(), &stored));
+    assert_eq!(loaded.unwrap().get_digest(), copy.get_digest());
+}

@@ -48,7 +48,8 @@ impl VoteRecord {
         (self.index, self.get_ballot())
     }
 
-    pub(in crate::cluster) fn encode_record(&self) -> SignedChange {
+    /// Encodes this record as an element of [`ClusterState::list_stored_changes`].
+    pub fn encode_record(&self) -> SignedChange {
         let body = serde_json::to_string(&RecordBody { vote_record: self });
         SignedChange::from_body(body.expect("a record has only string keys").into())
     }
