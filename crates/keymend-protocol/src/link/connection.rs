@@ -14,7 +14,6 @@ use super::input::LinkTimer;
 use super::process::Challenge;
 use super::pull::answer_page_request;
 use super::verification::{ReceivedChanges, receive_changes};
-use super::voting::retry_deferred_replacements;
 use super::{Claim, HEARTBEAT_INTERVAL, Heartbeat, Introduction, Link, LinkInfo, LinkMessage};
 use crate::conclusion::Conclusion;
 use crate::event::Event;
@@ -130,7 +129,6 @@ pub(super) fn maintain_links(context: &mut Context) {
     context.flush_audit_summaries(Some(context.get_now()));
     dial_permanent_peers(context);
     dial_replacement_links(context);
-    retry_deferred_replacements(context);
     update_overdue_renewals(context);
     context.gossip.staging.expire_pages(&context.cluster, context.time.monotonic);
     context.emit_event(Event::Tick);

@@ -179,7 +179,8 @@ fn finish_pull(
         link.sync.uncommitted_layouts = layouts;
     }
     // T3, T10: a refused submission can be valid as history, once the link's key is approved.
-    if has_refusal && !is_approved {
+    // T12: so can a replacement once more peers have linked, and the peer's messages can name it.
+    if (has_refusal && !is_approved) || has_deferred_replacement {
         return;
     }
     // T3: a refused change can be a revocation, so a starting node repeats the pull.

@@ -2,7 +2,6 @@
 
 use super::Link;
 use super::gossip::persist_cluster_state;
-use super::pull::request_changes;
 use crate::api::NodeState;
 use crate::cluster::{
     Admission, Ballot, CheckedRequest, SignedChange, VotePhase, VoteRecord, VoteRefusal,
@@ -91,14 +90,4 @@ pub(super) fn select_admission(context: &Context, link_id: Option<LinkId>) -> Ad
         || count_peers(&|link| link.sync.operator_link == operator_link) >= VOUCHING_PEER_COUNT
         || (source.is_some_and(has_offered) && count_peers(&has_offered) >= VOUCHING_PEER_COUNT);
     if is_admitted { Admission::Pending } else { Admission::PendingWithoutReplacements }
-}
-
-/// Pulls again from each peer whose replacement this node has deferred, and would now take.
-pub(super) fn retry_deferred_replacements(context: &mut Context) {
-    let links = context.links.links.iter().filter(|(_, link)| link.sync.has_deferred_replacement);
-    for link_id in links.map(|(link_id, _)| *link_id).collect::<Vec<_>>() {
-        if select_admission(context, Some(link_id)) == Admission::Pending {
-            request_changes(context, link_id);
-        }
-    }
 }

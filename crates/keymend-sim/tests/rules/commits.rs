@@ -790,6 +790,23 @@ fn stolen_key_cannot_prevent_its_removal() {
     );
 }
 
+/// T9, T14: a corrupt node has given the submitter more freezes than the voters accept.
+#[test]
+fn freezes_beyond_the_limit_block_no_rotation() {
+    let (mut cluster, _) = start_nodes(5);
+    let rotation = cluster.propose_partial_rotation(2);
+    let mut freezes = sign_freezes(&cluster, 2, 5 * 256 + 100);
+    let refused = freezes.split_off(5 * 256);
+    for (node_id, chunk) in cluster.list_nodes().into_iter().zip(freezes.chunks(256)) {
+        cluster.submit_changes(node_id, chunk);
+    }
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_node(NodeId(1)).get_status().freeze_count, 5 * 256);
+    let mut submitter = cluster.create_submitter(vec![rotation.change]);
+    submitter.state.merge_changes(&refused);
+    assert_eq!(cluster.run_submitter(&mut submitter, |_| false), Some(Ok(())));
+}
+
 /// Lets the corrupt node 3 certify `first` with nodes 1 and 2, and `second` with nodes 4 and 5.
 fn fork_log(cluster: &mut Cluster, first: &SignedChange, second: &SignedChange) {
     cluster.crash_node(NodeId(3));

@@ -29,6 +29,8 @@ pub(super) struct RecordView {
     /// The latest `proposed_at_ms` under each node and incarnation number.
     approval_times: BTreeMap<(NodeId, u64), u64>,
     pub(super) layouts: BTreeMap<LayoutId, Arc<Placement>>,
+    /// The changes that contain each of those.
+    pub(super) layout_changes: BTreeMap<LayoutId, Vec<ChangeDigest>>,
     pub(super) retired_layouts: BTreeSet<LayoutId>,
     /// The changes that retire each of those.
     pub(super) retirements: BTreeMap<LayoutId, Vec<ChangeDigest>>,
@@ -76,6 +78,7 @@ impl RecordView {
             self.omitted_changes.insert(digest);
         } else {
             for placement in build_placements(&records).collect::<Result<Vec<_>, _>>()? {
+                self.layout_changes.entry(placement.get_id()).or_default().push(digest);
                 self.layouts.insert(placement.get_id(), Arc::new(placement));
             }
         }

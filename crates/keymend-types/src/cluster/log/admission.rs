@@ -1,6 +1,7 @@
 //! T12: the merge of entries, and the changes that a node takes without one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use super::{LogEntry, StoredEntry, VotePhase};
 use crate::ChangeDigest;
@@ -251,11 +252,15 @@ impl ClusterState {
     /// T11: returns whether an ancestor of `entry` has retired the layout whose members vote on it.
     fn is_retired_before(&self, entry: &LogEntry) -> bool {
         let ancestor_count = self.log.count_known_items(&Vec::from_iter(entry.parents.clone()));
-        let mut changes = self.records.retirements.get(&entry.layout).into_iter().flatten();
-        self.get_newest_layout().is_some_and(|newest| newest.get_id() != entry.layout)
-            && changes.any(|digest| {
-                self.log.get_offset(digest).is_some_and(|offset| offset < ancestor_count)
-            })
+        let has_ancestor = |digests: &Vec<ChangeDigest>| {
+            let mut offsets = digests.iter().filter_map(|digest| self.log.get_offset(digest));
+            offsets.any(|offset| offset < ancestor_count)
+        };
+        // The newest layout is active even if it is retired.
+        let mut later_layouts =
+            self.records.layout_changes.range((Excluded(entry.layout), Unbounded));
+        self.records.retirements.get(&entry.layout).is_some_and(has_ancestor)
+            && later_layouts.any(|(_, digests)| has_ancestor(digests))
     }
 
     /// Verifies and applies the new changes that `entry` lists, or none of them.

@@ -11,6 +11,8 @@ use crate::{ChangeDigest, NodeId};
 
 /// The attempts after which a [`Committer`] gives up.
 const MAX_ATTEMPT_COUNT: u32 = 24;
+/// The freezes of others in one entry. A stolen key can add more than a request can carry.
+const MAX_LISTED_FREEZE_COUNT: usize = 256;
 /// The longest delay before a retry grows by this much with each attempt.
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(100);
 
@@ -189,9 +191,21 @@ impl Committer {
         let omitted =
             state.list_omitted_changes().filter(|(digest, _)| !state.is_committed(digest));
         let (mut listed, mut changes) = (Vec::new(), Vec::new());
+        // Dropping refused freezes one at a time could use up all attempts.
+        let has_refused_freeze = (self.refused_changes.iter())
+            .filter_map(|digest| {
+                state.get_changes().get(digest).or(state.get_omitted_change(digest))
+            })
+            .any(|signed| signed.parse_freeze().is_some());
+        let mut remaining_freeze_count =
+            if has_refused_freeze { 0 } else { MAX_LISTED_FREEZE_COUNT };
         for (digest, signed) in omitted.chain(state.list_uncommitted_changes()) {
             if own_digests.contains(&digest) || self.refused_changes.contains(&digest) {
                 continue;
+            }
+            if signed.parse_freeze().is_some() {
+                let Some(count) = remaining_freeze_count.checked_sub(1) else { continue };
+                remaining_freeze_count = count;
             }
             let Ok(change) = signed.parse_body() else { continue };
             listed.push((!change.is_restriction(), digest));
