@@ -11,7 +11,6 @@ use crate::api::{ErrorCode, RequestError, Response};
 use crate::cluster::SignedChange;
 use crate::encoding::hex_array;
 use crate::key::KeyEntry;
-use crate::link::ClusterWrite;
 use crate::message::{Frame, Message};
 use crate::route::{Answer, RouteMessage};
 use crate::schedule::JobResult;
@@ -69,12 +68,15 @@ pub enum Action {
         /// Replaces the stored entry; `None` deletes it.
         entry: Option<Arc<KeyEntry>>,
     },
-    /// Update the stored cluster state, fsync, then call [`crate::Node::handle_write_finished`].
+    /// Append to the stored cluster state, fsync, then call [`crate::Node::handle_write_finished`].
+    ///
+    /// A write is durable only together with the state at the start and all earlier writes, failed
+    /// ones included.
     PersistCluster {
         /// Identifies the write.
         write_id: WriteId,
-        /// The content.
-        write: ClusterWrite,
+        /// See [`SignedChange::compact_stored_changes`].
+        changes: Vec<SignedChange>,
     },
     /// Store this for [`crate::Node::load_store_history`], in the order of these actions (R8).
     /// Nothing waits for the write.

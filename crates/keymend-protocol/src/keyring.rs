@@ -199,8 +199,8 @@ impl Context {
         let content =
             WriteContent::ClusterState(self.cluster.get_digest(), self.get_vote_version());
         let write_id = self.register_write(content, owner);
-        let write = self.take_cluster_write();
-        self.actions.push_back(Action::PersistCluster { write_id, write });
+        let changes = self.take_unwritten_changes();
+        self.actions.push_back(Action::PersistCluster { write_id, changes });
     }
 
     /// Returns the ID for a write whose outcome goes to `owner`.

@@ -34,16 +34,12 @@ impl Driver {
 
     fn get_cluster_snapshot(&mut self) -> Arc<ClusterState> {
         let state = self.node.get_cluster_state();
-        if let Some(copy) = &mut self.cluster_snapshot
-            && copy.get_digest() != state.get_digest()
-        {
-            match Arc::get_mut(copy) {
-                Some(copy) => copy.update_copy(state),
-                // A request still reads it.
-                None => self.cluster_snapshot = None,
-            }
+        let snapshots = &mut self.cluster_snapshots;
+        if snapshots[0].get_digest() != state.get_digest() {
+            snapshots.swap(0, 1);
+            Arc::make_mut(&mut snapshots[0]).update_copy(state);
         }
-        Arc::clone(self.cluster_snapshot.get_or_insert_with(|| state.clone().into()))
+        Arc::clone(&snapshots[0])
     }
 
     fn execute_command(&mut self, command: Command) {

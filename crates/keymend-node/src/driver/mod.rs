@@ -63,8 +63,8 @@ pub(crate) struct Driver {
     pending_votes: Vec<(PendingVote, tokio::sync::oneshot::Sender<VoteResponse>)>,
     /// Merges that wait until the cluster state is durable.
     pending_merges: Vec<(MergeOutcome, MergeReply)>,
-    /// A copy of the cluster state, so that a request does not cost one.
-    cluster_snapshot: Option<Arc<ClusterState>>,
+    /// Copies of the cluster state for other threads. One is updated while requests read the other.
+    cluster_snapshots: [Arc<ClusterState>; 2],
     /// The state whose clients the HTTP handlers have.
     published_digest: Option<StateDigest>,
     /// The writes of this turn.
@@ -96,6 +96,7 @@ impl Driver {
         let deliver_completions =
             move |priority, batch| events.send_event(Event::JobsFinished(priority, batch));
         Self {
+            cluster_snapshots: [(); 2].map(|()| node.get_cluster_state().clone().into()),
             node,
             links: LinkSet::new(services.events.clone(), Arc::clone(&services.metrics)),
             scheduler: Scheduler::new(worker_thread_count, Job::run, deliver_completions),
@@ -105,7 +106,6 @@ impl Driver {
             background: BackgroundInputs::default(),
             pending_votes: Vec::new(),
             pending_merges: Vec::new(),
-            cluster_snapshot: None,
             published_digest: None,
             writes: Vec::new(),
             frames: Vec::new(),
@@ -303,8 +303,8 @@ impl Driver {
             Action::PersistKey { write_id, key_id, entry } => {
                 self.writes.push((write_id, Write::Key(key_id, entry)));
             }
-            Action::PersistCluster { write_id, write } => {
-                self.writes.push((write_id, Write::Cluster(write)));
+            Action::PersistCluster { write_id, changes } => {
+                self.writes.push((write_id, Write::Cluster(changes)));
             }
             Action::Dial { node_id, address } => self.dial_peer(node_id, address),
             Action::RestartSession { link_id, node_id } => {

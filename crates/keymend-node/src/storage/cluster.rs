@@ -2,10 +2,12 @@
 
 use keymend_protocol::cluster::{ChangeError, ClusterState, SignedChange};
 use keymend_protocol::encoding::decode_json_strictly;
-use keymend_protocol::link::ClusterWrite;
 use keymend_store::{ClusterStatePart, DataDirectory, SealingKey, StoreError};
 
 use crate::{Config, NodeError};
+
+/// The base is rewritten once the appends exceed both this and its own length.
+const MIN_COMPACTION_BYTES: usize = 256 * 1024;
 
 /// Knows what the files of the cluster state contain.
 pub(crate) struct ClusterStore {
@@ -13,6 +15,8 @@ pub(crate) struct ClusterStore {
     changes: Vec<SignedChange>,
     /// How many of them the files contain, if this process can append to those.
     stored_count: Option<usize>,
+    /// The bytes that can be appended before the base is rewritten without old votes and certificates.
+    remaining_bytes: usize,
     has_base: bool,
     /// The changes that only the cluster file had at the start. The audit log needs them.
     pub file_changes: Vec<SignedChange>,
@@ -87,6 +91,7 @@ impl ClusterStore {
         let store = Self {
             changes: state.list_stored_changes(),
             stored_count: None,
+            remaining_bytes: 0,
             has_base: !base.is_empty(),
             file_changes,
             has_file_entries: !entries.is_empty(),
@@ -94,19 +99,20 @@ impl ClusterStore {
         Ok((store, state))
     }
 
-    /// Adds `write` to what the next [`Self::write_state`] stores.
-    pub fn queue_write(&mut self, write: &ClusterWrite) {
-        self.stored_count.take_if(|_| write.is_complete);
-        write.apply_to(&mut self.changes);
+    /// Adds `changes` to what the next [`Self::write_state`] stores.
+    pub fn queue_changes(&mut self, changes: &[SignedChange]) {
+        self.changes.extend_from_slice(changes);
     }
 
-    /// Durably stores the queued writes. After a start or a failure, the end of the appended writes
-    /// can be torn, so both files are written again.
+    /// Durably stores the queued changes. After a start or a failure, the last append can be torn,
+    /// so both files are written again.
     pub fn write_state(&mut self, directory: &DataDirectory) -> Result<(), StoreError> {
-        let Some(stored_count) = self.stored_count.take() else {
+        let line = self.stored_count.take().map(|count| encode_line(&self.changes[count..]));
+        let Some(line) = line.filter(|line| line.len() <= self.remaining_bytes) else {
             return self.rewrite_state(directory);
         };
-        directory.append_cluster_state(&encode_line(&self.changes[stored_count..]))?;
+        directory.append_cluster_state(&line)?;
+        self.remaining_bytes -= line.len();
         self.stored_count = Some(self.changes.len());
         Ok(())
     }
@@ -114,7 +120,10 @@ impl ClusterStore {
     /// D2: writes both files again, whatever they contain.
     pub fn rewrite_state(&mut self, directory: &DataDirectory) -> Result<(), StoreError> {
         self.stored_count = None;
-        directory.write_cluster_state(ClusterStatePart::Base, &encode_line(&self.changes))?;
+        SignedChange::compact_stored_changes(&mut self.changes);
+        let base = encode_line(&self.changes);
+        directory.write_cluster_state(ClusterStatePart::Base, &base)?;
+        self.remaining_bytes = base.len().max(MIN_COMPACTION_BYTES);
         // A crash before this is harmless, because merging a change twice has no effect.
         directory.write_cluster_state(ClusterStatePart::Recent, b"")?;
         self.stored_count = Some(self.changes.len());
@@ -222,7 +231,7 @@ mod tests {
                 (approve_change(&change, &[&new_operator]), 1, 0),
             ] {
                 assert_eq!(state.merge_changes(&changes).refused, []);
-                store.queue_write(&ClusterWrite { changes: changes.into(), is_complete: false });
+                store.queue_changes(&changes);
                 if is_in_base {
                     store.rewrite_state(&directory).unwrap();
                 }
@@ -235,7 +244,7 @@ mod tests {
         }
     }
 
-    /// Writes 12 changes, with a complete write as the 7th, and passes each state to `check_state`.
+    /// Writes 12 changes of about 36 KB, and passes each state to `check_state`.
     fn write_changes(mut check_state: impl FnMut(&Path, &dyn Fn() -> u64, u64)) {
         let operator = SigningKey::from_seed(&[1; 32]);
         let (path, directory, file_state) = create_directory(&operator);
@@ -246,12 +255,9 @@ mod tests {
             loaded.get_move_rate().sequence
         };
         for sequence in 1..=12 {
-            let change = state.propose_records(vec![state.propose_move_rate(1)]);
-            let mut changes = state.merge_changes(&approve_change(&change, &[&operator])).accepted;
-            if sequence == 7 {
-                changes = state.list_stored_changes();
-            }
-            store.queue_write(&ClusterWrite { changes, is_complete: sequence == 7 });
+            let change = state.propose_records(vec![state.propose_move_rate(1); 700]);
+            let changes = state.merge_changes(&approve_change(&change, &[&operator])).accepted;
+            store.queue_changes(&changes);
             if store.write_state(&directory).is_err() {
                 store.write_state(&directory).unwrap();
             }
@@ -260,7 +266,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_complete_write_replaces_the_base() {
+    fn base_is_rewritten_only_after_the_limit_of_appended_bytes() {
         let mut bases = Vec::new();
         write_changes(|path, load_sequence, sequence| {
             assert_eq!(load_sequence(), sequence);
@@ -279,7 +285,7 @@ mod tests {
             let mut content = fs::read(&path).unwrap();
             match sequence {
                 3 => content.truncate(content.len() - 1),
-                10 => *content.last_mut().unwrap() ^= 1,
+                6 => *content.last_mut().unwrap() ^= 1,
                 _ => return,
             }
             fs::remove_file(&path).unwrap();

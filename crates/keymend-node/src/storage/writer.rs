@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
+use keymend_protocol::cluster::SignedChange;
 use keymend_protocol::key::KeyEntry;
-use keymend_protocol::link::ClusterWrite;
 use keymend_protocol::{KeyId, WriteId};
 use keymend_store::StoreError;
 
@@ -32,8 +32,8 @@ pub(crate) struct StoreWriter {
 pub(crate) enum Write {
     /// Replaces or deletes a key's entry.
     Key(KeyId, Option<Arc<KeyEntry>>),
-    /// Updates the cluster state.
-    Cluster(ClusterWrite),
+    /// Appends to the cluster state.
+    Cluster(Vec<SignedChange>),
 }
 
 struct StorageThread {
@@ -112,8 +112,8 @@ impl StorageThread {
         for (_, write) in batch {
             match write {
                 Write::Key(key_id, entry) => entries.push((*key_id, entry.clone())),
-                Write::Cluster(write) => {
-                    self.data.cluster_store.queue_write(write);
+                Write::Cluster(changes) => {
+                    self.data.cluster_store.queue_changes(changes);
                     has_cluster_write = true;
                 }
             }

@@ -9,7 +9,6 @@ use super::connection::review_link;
 use super::dial::{dial_permanent_peers, select_permanent_peers};
 use super::erasure::ErasureAnswer;
 use super::input::LinkTimer;
-use super::persistence::WriteHistory;
 use super::pull::Transfer;
 use super::pull::request_changes;
 use super::staging::Staging;
@@ -56,7 +55,9 @@ pub(crate) struct Gossip {
     /// The tag that was last requested on any link.
     requested_tag: Option<u64>,
     stored_digest: StateDigest,
-    pub(super) write_history: WriteHistory,
+    /// The accepted changes and entries that no write has yet.
+    pub(super) unwritten_changes: Vec<SignedChange>,
+    pub(super) written_vote_version: VoteVersion,
     pub(super) stored_vote_version: VoteVersion,
     pub(super) successor_priority: SuccessorPriority,
     /// Whether any peer has ever offered an uncommitted layout.
@@ -82,7 +83,8 @@ impl Gossip {
             recent_changes: VecDeque::new(),
             requested_tag: None,
             stored_digest: stored.get_digest(),
-            write_history: WriteHistory::new(stored, &stored.list_stored_changes()),
+            unwritten_changes: Vec::new(),
+            written_vote_version: None,
             stored_vote_version: None,
             successor_priority: SuccessorPriority::default(),
             has_refused_layout: false,
@@ -211,7 +213,7 @@ fn publish_merge(context: &mut Context, outcome: MergeOutcome) -> MergeOutcome {
     for change in outcome.accepted.iter().filter(|change| !change.is_entry()) {
         context.record_event(AuditEvent::from_change(change));
     }
-    context.gossip.write_history.unwritten.extend_from_slice(&outcome.accepted);
+    context.queue_changes(&outcome.accepted);
     persist_cluster_state(context);
     update_tag(context);
     add_reordered_tags(context, &outcome.accepted);

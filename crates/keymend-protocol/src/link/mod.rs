@@ -32,7 +32,6 @@ pub(crate) use connection::{broadcast_heartbeat, handle_link_opened, receive_fra
 pub(crate) use dial::record_dial_failure;
 pub(crate) use gossip::{Gossip, get_startup_status, handle_state_write, merge_submitted_changes};
 pub(crate) use input::{LinkTimer, handle_timer, start_links};
-pub use persistence::ClusterWrite;
 pub(crate) use process::ProcessKey;
 pub use process::ProcessProof;
 pub use pull::{PageHeader, PageRequest};

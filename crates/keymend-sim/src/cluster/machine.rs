@@ -243,8 +243,9 @@ impl Cluster {
                     self.generations.record_entry(key_id, entry.as_deref());
                     process.writes.push(write_id, Write::Key(key_id, entry));
                 }
-                Action::PersistCluster { write_id, write } => {
-                    write.apply_to(&mut process.written_changes);
+                Action::PersistCluster { write_id, changes } => {
+                    process.written_changes.extend(changes);
+                    SignedChange::compact_stored_changes(&mut process.written_changes);
                     process.writes.push(write_id, Write::Cluster(process.written_changes.clone()));
                 }
                 Action::PersistInventoryMarker(marker) => self.store_marker(machine_id, marker),

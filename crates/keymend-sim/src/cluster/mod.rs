@@ -23,7 +23,9 @@ use std::time::Duration;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::cluster::{ClusterState, Holders};
 use keymend_protocol::key::KeyEntry;
-use keymend_protocol::{Alarm, AuditEvent, EcdsaMode, KeyId, Limits, Node, NodeId, StallPolicy, StartQuorum};
+use keymend_protocol::{
+    Alarm, AuditEvent, EcdsaMode, KeyId, Limits, Node, NodeId, StallPolicy, StartQuorum,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

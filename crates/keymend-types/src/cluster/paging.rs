@@ -68,13 +68,6 @@ pub struct ChangePage {
 
 type Item<'a> = (ChangeCursor, ChangeDigest, &'a SignedChange);
 
-impl SignedChange {
-    /// Returns the approximate length of the JSON encoding.
-    pub fn estimate_length(&self) -> usize {
-        self.body.len() + self.approvals.len() * APPROVAL_LENGTH
-    }
-}
-
 impl ClusterState {
     /// Turns this earlier copy of `newer` into a current one, except for its vote record. In a large
     /// state, the time depends only on the changes since the copy.
@@ -176,7 +169,7 @@ fn collect_page<'a>(
             return ChangePage { changes, next: Some(cursor) };
         }
         if is_missing(&digest) {
-            byte_count += change.estimate_length();
+            byte_count += change.body.len() + change.approvals.len() * APPROVAL_LENGTH;
             if byte_count > max_bytes && !changes.is_empty() {
                 return ChangePage { changes, next: Some(cursor) };
             }

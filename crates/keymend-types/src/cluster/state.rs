@@ -78,10 +78,7 @@ impl ClusterState {
             {
                 return Err(error);
             }
-            // The new quorum can approve the same body again, if an earlier release proposed it.
-            if !state.changes.contains_key(&digest) {
-                state.omitted.insert(digest, signed.clone());
-            }
+            state.omitted.insert(digest, signed.clone());
         }
         state.update_restrictions();
         Ok(state)

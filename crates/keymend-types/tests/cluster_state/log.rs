@@ -171,7 +171,7 @@ fn measure_a_change_in_a_long_log() {
         measure("merge of one entry", || state.merge_history(&changes, Admission::Pending));
         measure("update of the copy", || copy.update_copy(&state));
     }
-    let stored = measure("list for a complete write", || state.list_stored_changes());
+    let stored = state.list_stored_changes();
     println!("stored bytes: {}", serde_json::to_vec(&stored).unwrap().len());
     let loaded =
         measure("load", || ClusterState::from_stored_changes(state.get_cluster_id(), &stored));

@@ -1,6 +1,6 @@
 //! T11: what a node remembers of its votes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,17 @@ impl SignedChange {
     /// Returns whether this element of [`ClusterState::list_stored_changes`] is a [`VoteRecord`].
     pub fn is_vote_record(&self) -> bool {
         self.body.starts_with(RECORD_PREFIX)
+    }
+
+    /// Keeps only the last copy of each of `changes`, and the last vote record. Those are the result of
+    /// [`ClusterState::list_stored_changes`], and what the node has appended since.
+    pub fn compact_stored_changes(changes: &mut Vec<Self>) {
+        let mut bodies = BTreeSet::new();
+        changes.reverse();
+        changes.retain(|signed| {
+            bodies.insert((!signed.is_vote_record()).then(|| signed.body.clone()))
+        });
+        changes.reverse();
     }
 }
 
