@@ -36,7 +36,7 @@ pub struct TestCluster {
     pub state: ClusterState,
     pub configs: BTreeMap<u32, Config>,
     nodes: BTreeMap<u32, TestNode>,
-    operator: SigningKey,
+    pub operator: SigningKey,
     client: SigningKey,
     /// Bound but not listening, so that only a node of this cluster can take their ports.
     reserved_sockets: Vec<TcpSocket>,

@@ -233,7 +233,7 @@ impl Simulation {
     }
 
     /// Runs until `check` passes, and returns its violation after `timeout`.
-    fn wait_until(
+    pub(super) fn wait_until(
         &mut self,
         timeout: Duration,
         check: impl FnMut(&mut Self) -> CheckResult,
