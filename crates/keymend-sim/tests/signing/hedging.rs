@@ -63,15 +63,11 @@ fn bounds_latency_and_attempts() {
                     scope.spawn(move || check_case(case, scheme, EcdsaMode::Baseline, seed));
                 }
             }
+            // With five holders, all 12 requests before the first timeout include a paused one.
+            let max_hedge_count = max_hedge_count.max(if paused_nodes.is_empty() { 0 } else { 12 });
+            let case = Case { max_hedge_count, ..*case };
+            check_case(&case, Scheme::EcdsaSecp256k1, EcdsaMode::default(), 0);
         });
-        // With five holders, all 12 requests before the first timeout include a paused one.
-        let max_hedge_count = max_hedge_count.max(if paused_nodes.is_empty() { 0 } else { 12 });
-        check_case(
-            &Case { max_hedge_count, ..*case },
-            Scheme::EcdsaSecp256k1,
-            EcdsaMode::default(),
-            0,
-        );
     }
 }
 
