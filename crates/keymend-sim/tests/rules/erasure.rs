@@ -227,6 +227,25 @@ fn cancellation_resumes_the_repair_that_a_certificate_suppressed() {
     });
 }
 
+/// Three holders are restored and suspend their shares, beside a dead one. The last has erased its share.
+#[test]
+fn holder_that_has_erased_repairs_its_share_after_a_late_cancellation() {
+    let (mut cluster, key, key_id, holders @ [.., dead, erased]) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    let backups = take_backups(&cluster, &holders[..3]);
+    cluster.schedule_destruction(key_id);
+    let cancellation = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    wait_for_erasure(&mut cluster, key_id);
+    cluster.crash_node(dead);
+    backups.iter().for_each(|(holder, backup)| cluster.restore_disk(*holder, backup));
+    cluster.run_for(10 * SECOND);
+    assert!(holders[..3].iter().all(|holder| count_held_keys(&cluster, *holder) == 0));
+    cluster.publish_records(vec![cancellation]);
+    cluster.wait_until("the share is repaired", |cluster| count_held_keys(cluster, erased) == 1);
+    cluster.sign_with_key(erased, &key).unwrap();
+}
+
 #[test]
 fn two_corrupt_holders_obtain_no_certificate() {
     let (mut cluster, key, key_id, holders @ [informed, victim, other, first, second]) =
