@@ -7,7 +7,8 @@
 **Fix, in part.** The interval of a setup that no request waits for doubles with each copy, up to 14.4 s. In the simulator, with 30 nodes at 1 Mbit/s, the rebuild ends after 11.8 s instead of 17.3 s,
 with 232 steps instead of 313. A fast link needs 116.
 
-**Open.** The first copies alone delay the repairs: 28 s against 2 s, with 9 nodes at 200 kbit/s. Postponing setups until the rebuild ends was not built. A node with a limited repair rate would
-then have none when a second holder fails, and those requests would wait for theirs. Expected failure: `rebuild_precedes_the_setups_on_a_slow_link`.
+**Second fix.** The first copies alone delayed the repairs: 28 s against 2 s, with 9 nodes at 200 kbit/s. A blank node now starts no unrequested setup while it has repairs to do, its window is minimal
+and the latest answer was late. Its peers wait for its request instead of sending an offer. Postponing setups during every rebuild was rejected: a node with a limited repair rate would
+then have none when a second holder fails. The rebuild now takes 2.0 s. Test: `rebuild_precedes_the_setups_on_a_slow_link`.
 
 **Test.** `slow_links::setup_steps_are_repeated_less_often_on_a_slow_link`.

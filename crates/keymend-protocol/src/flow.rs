@@ -47,6 +47,8 @@ pub(crate) struct FlowWindow {
     pub(crate) progress: Progress,
     /// When a request that nothing had overtaken last exceeded the target.
     exceeded_at: Instant,
+    /// Whether the latest answer met the target.
+    was_timely: bool,
 }
 
 impl FlowWindow {
@@ -58,6 +60,7 @@ impl FlowWindow {
             delivered: 0,
             progress: Progress::default(),
             exceeded_at: Instant::default(),
+            was_timely: false,
         }
     }
 
@@ -68,6 +71,11 @@ impl FlowWindow {
     /// Returns whether the window is too small to cause a queue.
     pub(crate) fn is_minimal(&self, now: Instant) -> bool {
         self.get_size(now) == self.min_size
+    }
+
+    /// Returns whether the window is minimal, and no answer, or not the latest, has met the target.
+    pub(crate) fn may_be_saturated(&self, now: Instant) -> bool {
+        self.is_minimal(now) && !self.was_timely
     }
 
     pub(crate) fn stamp_request(&self, now: Instant) -> RequestStamp {
@@ -102,7 +110,7 @@ impl FlowWindow {
             // Most of a late answer was transmitted before this request.
             current
         };
-        self.size = next_size.max(self.min_size);
+        (self.size, self.was_timely) = (next_size.max(self.min_size), delay <= target);
         self.progress.record_answer(now, stamp);
     }
 

@@ -46,6 +46,13 @@ impl Reconciler {
         })
     }
 
+    /// R11: returns whether this node is being rebuilt, and its link has shown no spare capacity.
+    pub(crate) fn is_rebuild_link_bound(&self, context: &Context) -> bool {
+        self.tracker.is_blank()
+            && (self.range_pass.is_some() || self.has_pending_keys())
+            && self.traffic.may_be_saturated(context)
+    }
+
     pub(super) fn has_pending_keys(&self) -> bool {
         self.get_task_counts().any(|(state, can_delay, _)| can_delay && state == KeyState::Pending)
     }

@@ -49,6 +49,10 @@ impl Traffic {
         self.window.get_size(context.get_now()) / BYTES_PER_KEY
     }
 
+    pub(super) fn may_be_saturated(&self, context: &Context) -> bool {
+        self.window.may_be_saturated(context.get_now())
+    }
+
     pub(crate) fn stamp_request(&self, context: &Context) -> RequestStamp {
         self.window.stamp_request(context.get_now())
     }

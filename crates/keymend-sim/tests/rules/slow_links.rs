@@ -306,40 +306,37 @@ fn recovery_ends_although_a_round_trip_exceeds_the_answer_timeout() {
     }
 }
 
-/// Rebuilds a node with keys of `scheme` at 200 kbit/s. Returns the duration, and the number of
+/// Rebuilds `node_id` with keys of `scheme` at 200 kbit/s. Returns the duration, and the number of
 /// ECDSA setup messages per peer.
-fn measure_rebuild_beside_setups(scheme: Scheme) -> (Duration, usize) {
+fn measure_rebuild_beside_setups(scheme: Scheme, node_id: NodeId) -> (Duration, usize) {
     let mut cluster = Cluster::with_node_count(9);
     (0..40).for_each(|_| drop(cluster.create_key(scheme)));
     cluster.wait_until_ready();
-    cluster.set_bandwidth_kbit_s(SLOW_NODE, Some(200));
+    cluster.set_bandwidth_kbit_s(node_id, Some(200));
     let steps = record_messages(&mut cluster, |_, _, message| {
         matches!(message, Message::Sign(SignMessage::Setup { .. })).then_some(())
     });
     let started_at = cluster.get_time();
-    cluster.replace_node(SLOW_NODE);
-    cluster.wait_until("the rebuild ends", |cluster| get_recovery(cluster, SLOW_NODE).is_complete);
+    cluster.replace_node(node_id);
+    cluster.wait_until("the rebuild ends", |cluster| get_recovery(cluster, node_id).is_complete);
     let duration = cluster.get_time() - started_at;
-    cluster
-        .wait_until("the setups end", |cluster| cluster.get_node(SLOW_NODE).get_status().is_ready);
+    cluster.wait_until("the setups end", |cluster| cluster.get_node(node_id).get_status().is_ready);
     (duration, steps.take().len() / 8)
 }
 
 /// A setup has 4 steps, which take seconds to arrive.
 #[test]
 fn setup_steps_are_repeated_less_often_on_a_slow_link() {
-    let (_, step_count) = measure_rebuild_beside_setups(Scheme::EcdsaSecp256k1);
+    let (_, step_count) = measure_rebuild_beside_setups(Scheme::EcdsaSecp256k1, SLOW_NODE);
     assert!(step_count <= 3 * 4, "step_count {step_count}");
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: ECDSA setups delay a rebuild")]
-    fn rebuild_precedes_the_setups_on_a_slow_link() {
+/// The lowest node initiates all its setups, and the highest none.
+#[test]
+fn rebuild_precedes_the_setups_on_a_slow_link() {
+    for node_id in [SLOW_NODE, NodeId(9)] {
         let [expected, actual] = [Scheme::Ed25519, Scheme::EcdsaSecp256k1]
-            .map(|scheme| measure_rebuild_beside_setups(scheme).0);
-        assert!(actual < 2 * expected, "known issue: ECDSA setups delay a rebuild");
+            .map(|scheme| measure_rebuild_beside_setups(scheme, node_id).0);
+        assert!(actual < 2 * expected, "node_id {node_id}: {actual:?} against {expected:?}");
     }
 }

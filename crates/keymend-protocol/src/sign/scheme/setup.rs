@@ -20,6 +20,7 @@ use rand::RngExt;
 use super::{SchemeResult, Schemes};
 use crate::encoding::hash_parts;
 use crate::entropy::Purpose;
+use crate::health::ShareState;
 use crate::sign::{SetupStep, SignMessage};
 use crate::{Context, EcdsaMode, Instant, NodeId};
 
@@ -252,10 +253,16 @@ impl Schemes {
             context.id < peer_id,
             context.keys.has_scheme(Scheme::EcdsaSecp256k1),
         );
+        let is_peer_recovering = (context.links.get_report(peer_id))
+            .is_none_or(|report| report.condition.shares == ShareState::Recovering);
         let peer = self.get_or_insert_peer(peer_id);
         let pairing = &mut peer.process.pairing;
+        // R11: a recovering responder requests its first setup itself, once its link has room for it.
+        let is_postponed = !pairing.is_urgent
+            && (context.is_rebuild_link_bound
+                || (is_initiator && is_peer_recovering && pairing.generation == 0));
         let step = match &pairing.stage {
-            SetupStage::Missing if !has_ecdsa_key => return,
+            SetupStage::Missing if !has_ecdsa_key || is_postponed => return,
             SetupStage::Missing if is_initiator => {
                 pairing.set_stage(SetupStage::Queued(Box::new(Work::Offer)));
                 return self.start_setup_job(context, peer_id);
@@ -350,6 +357,7 @@ impl Schemes {
         let is_paced = !pairing.is_urgent && !matches!(**work, Work::Finish(..));
         if !is_eligible
             || (is_paced && !has_free_slot)
+            || (is_paced && is_new_exchange && context.is_rebuild_link_bound)
             || (is_new_exchange && now < pairing.next_exchange_at)
         {
             return;
