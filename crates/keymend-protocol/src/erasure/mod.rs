@@ -137,9 +137,9 @@ impl Erasures {
                 self.open.remove(&key_id);
             }
             let Some(open) = self.open.get_mut(&key_id) else { continue };
-            let blockers = context.list_erasure_blockers(&key_id);
-            let is_final = blockers.is_empty() && context.can_erase_key(&key_id);
+            let is_final = context.can_erase_key(&key_id);
             if context.is_key_destroyed(&key_id) {
+                let blockers = context.list_erasure_blockers(&key_id);
                 peers.extend(&blockers);
                 open.blockers = has_entry(context, &key_id).then_some(blockers);
             }
