@@ -3,6 +3,7 @@
 import contextlib
 import json
 import secrets
+import shutil
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,6 +14,7 @@ from processes import NAMESPACE, Cluster, start_program
 
 from keymend import Client, ClientKey, Key, RefusedError
 
+SYNC_HOOK_SOURCE = Path(__file__).parents[2] / "crates/keymend-harness/sync_hook/lib.rs"
 APPROVERS = ["alice", "bob", "carol"]
 
 
@@ -61,7 +63,7 @@ class Custodian:
         return ClientKey.from_file(directory / f"{name}.key").public_key.hex()
 
     @contextlib.contextmanager
-    def start_cosigner(self, *rules):
+    def start_cosigner(self, *rules, can_lose_power=False):
         """Yield a co-signer with a new ledger."""
         directory = self.directory / secrets.token_hex(8)
         directory.mkdir()
@@ -69,7 +71,9 @@ class Custodian:
         lines += [f'approvers.{name} = "{self.read_public_key(name)}"' for name in APPROVERS]
         (directory / "rules.toml").write_text("\n".join([*lines, *rules]))
         with contextlib.ExitStack() as stack:
-            cosigner = Cosigner(self, directory, stack)
+            cosigner = Cosigner(self, directory, stack, {})
+            if can_lose_power:
+                cosigner.install_sync_hook()
             cosigner.start_process("--create-ledger")
             paths = self.cluster.directory / "cluster.json", self.cluster.directory / "client.key"
             client = Client.from_files(*paths, TIMEOUT_S, cosigner_urls=cosigner.url)
@@ -99,6 +103,7 @@ class Cosigner:
     custodian: Custodian
     directory: Path
     stack: contextlib.ExitStack
+    environment: dict
     url: str = "http://127.0.0.1:0"
     process: subprocess.Popen | None = None
     client: Client | None = None
@@ -110,12 +115,41 @@ class Cosigner:
     def start_process(self, *options):
         """Listen on the same port as before."""
         command = BINARY, *self.list_arguments(), "--listen", self.url.removeprefix("http://")
-        self.process = self.stack.enter_context(start_program(*command, *options, environment={}))
+        program = start_program(*command, *options, environment=self.environment)
+        self.process = self.stack.enter_context(program)
         self.url = json.loads(self.process.stdout.readline())["cosigner_url"]
 
     def kill_process(self):
         self.process.kill()
         self.process.wait()
+
+    def install_sync_hook(self):
+        """Record what the process syncs, with the library of keymend-harness."""
+        library, state = (self.directory.with_suffix(suffix) for suffix in (".so", ".synced"))
+        state.mkdir()
+        command = [
+            "rustc",
+            SYNC_HOOK_SOURCE,
+            "--edition=2024",
+            "--crate-type=cdylib",
+            "-o",
+            library,
+        ]
+        subprocess.run(command, check=True)
+        self.environment = {"LD_PRELOAD": str(library), "KEYMEND_DURABLE_STATE": str(state)}
+
+    def cut_power(self):
+        """Kill the process, and leave only the ledger's synced files with their synced content."""
+        self.kill_process()
+        state = self.directory.with_suffix(".synced")
+        (listing,) = state.glob(f"{self.directory.stat().st_ino}-*[0-9]")
+        entries = (line.split() for line in listing.read_text().splitlines())
+        inodes = {name: state / inode for inode, _, name in entries}
+        for path in self.directory.glob("ledger*"):
+            if path.name in inodes and inodes[path.name].exists():
+                shutil.copyfile(inodes[path.name], path)
+            else:
+                path.unlink()
 
     def run_approver(self, name, *arguments):
         key_path = self.custodian.directory / f"{name}.key"

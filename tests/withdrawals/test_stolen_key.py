@@ -267,10 +267,10 @@ def test_solana_rules(custodian):
             )
 
 
-def test_concurrent_requests_retries_and_crashes_keep_the_daily_limit(custodian, chain):
+def test_concurrent_requests_retries_and_power_losses_keep_the_daily_limit(custodian, chain):
     key_id, balance = custodian.ecdsa_key.key_id, chain.eth.get_balance(RECIPIENT)
     with custodian.start_cosigner(
-        format_rule("ether", **ETHEREUM, max_amount_per_day="150")
+        format_rule("ether", **ETHEREUM, max_amount_per_day="150"), can_lose_power=True
     ) as cosigner:
         # Each of 200 children sends one ether, and asks 3 times.
         paths = [f"m/{secrets.randbits(31)}" for _ in range(200)]
@@ -287,7 +287,7 @@ def test_concurrent_requests_retries_and_crashes_keep_the_daily_limit(custodian,
             futures = [executor.submit(request_signature, path) for path in paths * 3]
             for index in 20, 60, 100, 140, 300:
                 futures[index].result()
-                cosigner.kill_process()
+                cosigner.cut_power()
                 cosigner.start_process()
         results = [future.result() for future in futures]
     signed = {path: result for path, result in zip(paths * 3, results, strict=True) if result}

@@ -1,4 +1,4 @@
-//! A co-signer (T9) that approves transactions by rules, daily limits and people's approvals.
+//! A co-signer (T13) that approves transactions by rules, daily limits and people's approvals.
 //!
 //! It distrusts the client. For each request it recomputes the signing requests from the
 //! transaction, lists the transaction's effects, finds a rule for each, and makes the amounts durable
@@ -13,6 +13,8 @@ mod effects;
 mod ledger;
 mod rules;
 mod server;
+#[cfg(test)]
+mod tests;
 
 pub use ledger::Ledger;
 pub use rules::Rules;

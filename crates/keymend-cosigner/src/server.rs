@@ -1,12 +1,14 @@
 //! The co-signer's HTTP routes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Instant, UNIX_EPOCH};
 
+use anyhow::Context;
 use http::header::AUTHORIZATION;
 use http::{Method, StatusCode};
 use keymend_api::{decode_json, format_cosignatures};
-use keymend_crypto::identity::{PublicKey, SigningKey};
+use keymend_crypto::identity::{PreparedPublicKey, PublicKey, SigningKey};
 use keymend_http::{Monitor, Request, Response, build_json_response, read_body, serve_connections};
 use keymend_types::api::{Cosignature, MAX_EXPIRY_MS};
 use keymend_wallet::cosigning::{COSIGN_ROUTE, CosignRequest, CosignResponse, Credential};
@@ -34,6 +36,8 @@ pub struct Cosigner {
 struct Service {
     key: SigningKey,
     rules: Arc<Rules>,
+    client_keys: BTreeMap<PublicKey, PreparedPublicKey>,
+    approver_keys: BTreeMap<PublicKey, PreparedPublicKey>,
     ledger: LedgerHandle,
     buffer_permits: Semaphore,
     monitor: Monitor,
@@ -47,13 +51,19 @@ impl Cosigner {
             !rules.names_key(&key.get_public_key()),
             "the co-signer's key is also in clients or approvers"
         );
+        let client_keys = prepare_keys(&rules.clients).context("clients")?;
+        let approver_keys = prepare_keys(rules.approvers.keys()).context("approvers")?;
         let (ledger, ledger_error) = LedgerHandle::start_thread(ledger)?;
-        let (buffer_permits, monitor) =
-            (Semaphore::new(MAX_BUFFERED_BYTES), Monitor::new("keymend_cosigner"));
-        Ok(Self {
-            service: Arc::new(Service { key, rules, ledger, buffer_permits, monitor }),
-            ledger_error,
-        })
+        let service = Service {
+            key,
+            rules,
+            client_keys,
+            approver_keys,
+            ledger,
+            buffer_permits: Semaphore::new(MAX_BUFFERED_BYTES),
+            monitor: Monitor::new("keymend_cosigner"),
+        };
+        Ok(Self { service: Arc::new(service), ledger_error })
     }
 
     /// Serves plain HTTP/1.1 on `listener` until the ledger fails, and returns that error.
@@ -125,26 +135,23 @@ impl Service {
     }
 
     fn authenticate_caller(&self, header: Option<&str>, is_approver: bool) -> Result<Credential> {
-        let credential =
-            header.and_then(Credential::parse_header).filter(Credential::has_valid_signature);
-        let credential = credential.ok_or_else(|| {
+        let credential = header.and_then(Credential::parse_header).ok_or_else(|| {
             Error::Denied(
-                "Authorization is not a valid Keymend-Cosigner PUBLIC_KEY.BODY_SHA256.SIGNATURE"
-                    .into(),
+                "expected Authorization: Keymend-Cosigner PUBLIC_KEY.BODY_SHA256.SIGNATURE".into(),
             )
         })?;
-        let key = &credential.public_key;
-        let (is_listed, field) = match is_approver {
-            true => (self.rules.approvers.contains_key(key), "approvers"),
-            false => (self.rules.clients.contains(key), "clients"),
+        let (keys, field) = match is_approver {
+            true => (&self.approver_keys, "approvers"),
+            false => (&self.client_keys, "clients"),
         };
-        if !is_listed {
-            return Err(Error::Denied(format!(
-                "the key {} is not in {field}",
-                const_hex::encode(key.0)
-            )));
+        match keys.get(&credential.public_key) {
+            Some(key) if credential.is_signed_by(key) => Ok(credential),
+            Some(_) => Err(Error::Denied("the signature in Authorization is invalid".into())),
+            None => {
+                let key = const_hex::encode(credential.public_key.0);
+                Err(Error::Denied(format!("the key {key} is not in {field}")))
+            }
         }
-        Ok(credential)
     }
 
     async fn answer_approver(
@@ -160,6 +167,20 @@ impl Service {
             })
             .await
     }
+}
+
+fn prepare_keys<'a>(
+    keys: impl IntoIterator<Item = &'a PublicKey>,
+) -> anyhow::Result<BTreeMap<PublicKey, PreparedPublicKey>> {
+    let prepare_key = |key: &PublicKey| {
+        let prepared = PreparedPublicKey::new(key);
+        Ok((
+            *key,
+            prepared
+                .with_context(|| format!("{} is not a public key", const_hex::encode(key.0)))?,
+        ))
+    };
+    keys.into_iter().map(prepare_key).collect()
 }
 
 /// Returns the message that the co-signature would cover, and what it would allow.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use http::StatusCode;
 use keymend_api::{DescriptorBody, PreparedBatch, decode_json};
 use keymend_client::build_cosigner_request_message;
-use keymend_crypto::identity::{PublicKey, Signature};
+use keymend_crypto::identity::{PreparedPublicKey, PublicKey, Signature};
 use keymend_http::Endpoint;
 use keymend_types::encoding::parse_hex_array;
 use serde::de::DeserializeOwned;
@@ -112,10 +112,10 @@ impl Credential {
         format!("{AUTHORIZATION_SCHEME}{}", fields.map(const_hex::encode).join("."))
     }
 
-    /// Returns whether the key has signed the hash.
-    pub fn has_valid_signature(&self) -> bool {
+    /// Returns whether `key` has signed the hash.
+    pub fn is_signed_by(&self, key: &PreparedPublicKey) -> bool {
         let message = build_cosigner_request_message(&self.body_hash);
-        self.public_key.verify_signature(&message, &self.signature).is_ok()
+        key.verify_signature(&message, &self.signature).is_ok()
     }
 
     /// Returns whether `body` has the hash.

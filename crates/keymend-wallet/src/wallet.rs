@@ -97,7 +97,8 @@ impl Wallet {
         Ok(plan.insert_signatures(&results.into_iter().collect::<Result<Vec<_>, _>>()?))
     }
 
-    async fn request_cosignatures(&self, request: &CosignRequest) -> Result<Vec<Cosignature>> {
+    /// Returns the answer of each co-signer, unverified. A final refusal takes precedence over others.
+    pub async fn request_cosignatures(&self, request: &CosignRequest) -> Result<Vec<Cosignature>> {
         let body = Bytes::from(serde_json::to_vec(request).expect("it has only string keys"));
         let credential = Credential::new(&body, |hash| self.client.sign_cosigner_request(hash))?;
         let (body, credential, timeout) = (&body, &credential, self.client.get_timeout());

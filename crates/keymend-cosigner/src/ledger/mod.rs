@@ -116,7 +116,7 @@ impl Ledger {
     }
 
     /// Deletes up to `row_count` old rows of each table.
-    fn delete_old_rows(&self, row_count: usize, now_ms: u64) -> Result<()> {
+    pub(crate) fn delete_old_rows(&self, row_count: usize, now_ms: u64) -> Result<()> {
         let cutoff_ms = now_ms.saturating_sub(RETENTION_MS) as i64;
         for (table, column) in [("transactions", "signed_at_ms"), ("approvals", "expires_at_ms")] {
             let statement = format!(

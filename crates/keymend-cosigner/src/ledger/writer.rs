@@ -32,6 +32,7 @@ impl LedgerHandle {
             while receiver.blocking_recv_many(&mut jobs, MAX_GROUP_SIZE) > 0 {
                 // After a failure, the totals in memory could differ from those in the file.
                 if let Err(error) = commit_group(&mut ledger, std::mem::take(&mut jobs)) {
+                    drop((ledger, receiver));
                     return drop(error_sender.send(error));
                 }
             }

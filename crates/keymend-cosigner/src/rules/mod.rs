@@ -27,7 +27,7 @@ pub struct Rules {
 
 impl Rules {
     /// Returns whether `public_key` is that of a client or an approver.
-    pub fn names_key(&self, public_key: &PublicKey) -> bool {
+    pub(crate) fn names_key(&self, public_key: &PublicKey) -> bool {
         self.clients.contains(public_key) || self.approvers.contains_key(public_key)
     }
 }

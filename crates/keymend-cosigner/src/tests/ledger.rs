@@ -1,0 +1,202 @@
+use std::fs;
+use std::sync::mpsc;
+
+use anyhow::bail;
+use futures_util::FutureExt;
+use keymend_wallet::Error;
+use tempfile::TempDir;
+
+use super::*;
+use crate::Ledger;
+use crate::approval::ApprovalOperation;
+use crate::assessment::Assessment;
+use crate::ledger::LedgerHandle;
+
+const MINUTE_MS: u64 = 60_000;
+const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
+/// The last millisecond of a minute.
+const START_MS: u64 = 20_000 * DAY_MS - 1;
+const APPROVAL: &str = "approval = { threshold = 2, above = 3, above_per_day = 5 }";
+
+pub(super) struct TestLedger {
+    pub(super) ledger: Ledger,
+    pub(super) directory: TempDir,
+}
+
+impl TestLedger {
+    pub(super) fn create(rules: &str) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        Ledger::create_file(&directory.path().join("ledger")).unwrap();
+        Self::open(directory, rules, START_MS)
+    }
+
+    fn open(directory: TempDir, rules: &str, now_ms: u64) -> Self {
+        let ledger =
+            Ledger::open_file(&directory.path().join("ledger"), parse_rules(rules), now_ms);
+        Self { ledger: ledger.unwrap(), directory }
+    }
+
+    fn restart(self, rules: &str, now_ms: u64) -> Self {
+        drop(self.ledger);
+        Self::open(self.directory, rules, now_ms)
+    }
+
+    fn assess_transfer(&self, nonce: u64, ether: u64) -> Assessment {
+        let (keys, plan) = ([describe_key("wallets")], plan_transfer(nonce, ether));
+        self.ledger.get_rules().assess_plan(get_public_key(CLIENT), &keys, &plan).unwrap()
+    }
+
+    /// Returns `ok` or the code of the refusal.
+    fn request_transfer(&mut self, nonce: u64, ether: u64, now_ms: u64) -> String {
+        let assessment = self.assess_transfer(nonce, ether);
+        let decision = self.ledger.authorize_transaction(&assessment, now_ms).unwrap();
+        decision.map_or_else(|error| error.get_code(), |()| "ok".into())
+    }
+
+    fn approve_transfer(&self, approver: u8, nonce: u64, ether: u64) {
+        let approval_id = self.assess_transfer(nonce, ether).summary.compute_approval_id();
+        let operation = ApprovalOperation::Approve(approval_id);
+        self.ledger
+            .execute_approval_operation(get_public_key(approver), operation, START_MS)
+            .unwrap()
+            .unwrap();
+    }
+}
+
+#[test]
+fn amount_counts_once_and_for_24_hours() {
+    for is_restarted in [false, true] {
+        let mut ledger = TestLedger::create(&format_rules());
+        for (nonce, ether, now_ms, expected) in [
+            (0, 6, START_MS, "ok"),
+            (0, 6, START_MS, "ok"),
+            (1, 5, START_MS, "denied"),
+            // The clock steps back.
+            (1, 5, START_MS - 2 * DAY_MS, "denied"),
+            (1, 1, START_MS, "ok"),
+            (2, 3, START_MS + DAY_MS / 2, "ok"),
+            (3, 1, START_MS + DAY_MS, "denied"),
+            (3, 2, START_MS + DAY_MS + 1, "ok"),
+            // By now, the first transfer would count again.
+            (0, 6, START_MS + DAY_MS + 1, "denied"),
+            (4, 5, START_MS + DAY_MS + 1, "ok"),
+        ] {
+            if is_restarted {
+                ledger = ledger.restart(&format_rules(), now_ms);
+            }
+            assert_eq!(ledger.request_transfer(nonce, ether, now_ms), expected, "{nonce} {now_ms}");
+        }
+    }
+}
+
+#[test]
+fn renamed_rule_keeps_its_total() {
+    let mut ledger = TestLedger::create(&format_rules());
+    assert_eq!(ledger.request_transfer(0, 6, START_MS), "ok");
+    let mut ledger = ledger.restart(&format_rules().replace("\"ether\"", "\"new\""), START_MS);
+    assert_eq!(ledger.request_transfer(1, 5, START_MS), "denied");
+    assert_eq!(ledger.request_transfer(1, 3, START_MS), "ok");
+    let mut ledger = ledger.restart(&format_rules(), START_MS);
+    assert_eq!(ledger.request_transfer(2, 2, START_MS), "denied");
+    assert_eq!(ledger.request_transfer(2, 1, START_MS), "ok");
+}
+
+#[test]
+fn split_amounts_need_approvals_and_approved_ones_keep_the_limit() {
+    let mut ledger = TestLedger::create(&(format_rules() + APPROVAL));
+    for nonce in [0, 1] {
+        assert_eq!(ledger.request_transfer(nonce, 4, START_MS), "approval_pending");
+        for approver in [ALICE, ALICE, BOB] {
+            assert_eq!(ledger.request_transfer(nonce, 4, START_MS), "approval_pending");
+            ledger.approve_transfer(approver, nonce, 4);
+        }
+    }
+    for (nonce, ether, expected) in
+        [(0, 4, "ok"), (2, 3, "ok"), (3, 3, "approval_pending"), (3, 2, "ok"), (1, 4, "denied")]
+    {
+        assert_eq!(ledger.request_transfer(nonce, ether, START_MS), expected, "nonce {nonce}");
+    }
+}
+
+#[test]
+fn votes_end_with_their_approver_or_after_24_hours() {
+    let rules = format_rules() + APPROVAL;
+    let mut ledger = TestLedger::create(&rules);
+    assert_eq!(ledger.request_transfer(0, 4, START_MS), "approval_pending");
+    [ALICE, BOB].into_iter().for_each(|approver| ledger.approve_transfer(approver, 0, 4));
+    let [old_key, new_key] = [BOB, 9].map(|seed| const_hex::encode(get_public_key(seed).0));
+    let mut ledger = ledger.restart(&rules.replace(&old_key, &new_key), START_MS);
+    assert_eq!(ledger.request_transfer(0, 4, START_MS), "approval_pending");
+    ledger.approve_transfer(9, 0, 4);
+    assert_eq!(ledger.request_transfer(0, 4, START_MS + DAY_MS), "approval_pending");
+}
+
+#[test]
+fn rows_are_deleted_only_after_7_days() {
+    let mut ledger = TestLedger::create(&format_rules());
+    assert_eq!(ledger.request_transfer(0, 10, START_MS), "ok");
+    // After the clock steps back to `START_MS`, a remaining row counts again.
+    for (now_ms, expected) in [(START_MS + 7 * DAY_MS, "denied"), (START_MS + 8 * DAY_MS, "ok")] {
+        ledger.ledger.delete_old_rows(1, now_ms).unwrap();
+        ledger = ledger.restart(&format_rules(), START_MS);
+        assert_eq!(ledger.request_transfer(1, 1, START_MS), expected);
+    }
+    assert_eq!(ledger.request_transfer(0, 10, START_MS), "denied");
+}
+
+#[test]
+fn full_queue_delays_no_transfer_that_needs_no_approval() {
+    let mut ledger = TestLedger::create(&(format_rules() + APPROVAL));
+    let codes: Vec<_> =
+        (0..1001).map(|nonce| ledger.request_transfer(nonce, 4, START_MS)).collect();
+    assert_eq!(codes[999..], ["approval_pending", "denied"]);
+    assert_eq!(ledger.request_transfer(0, 1, START_MS), "ok");
+}
+
+#[tokio::test]
+async fn decision_is_released_only_after_its_group_is_committed() {
+    let test_ledger = TestLedger::create(&format_rules());
+    let assessment = test_ledger.assess_transfer(0, 10);
+    let TestLedger { ledger, directory } = test_ledger;
+    let (handle, error) = LedgerHandle::start_thread(ledger).unwrap();
+    // While the thread waits in one group, the next two requests arrive, and form the second.
+    let ((start_sender, start), (resume, resume_receiver)) = (mpsc::channel(), mpsc::channel());
+    let mut first = Box::pin(handle.commit_decision(move |_, _| {
+        start_sender.send(())?;
+        Ok(Ok(resume_receiver.recv()?))
+    }));
+    assert_eq!((&mut first).now_or_never(), None);
+    start.recv().unwrap();
+    let mut transfer = Box::pin(
+        handle
+            .commit_decision(move |ledger, _| ledger.authorize_transaction(&assessment, START_MS)),
+    );
+    assert_eq!((&mut transfer).now_or_never(), None);
+    assert_eq!(handle.commit_decision::<()>(|_, _| bail!("the disk is full")).now_or_never(), None);
+    resume.send(()).unwrap();
+
+    assert_eq!(first.await, Ok(()));
+    assert!(matches!(transfer.await, Err(Error::CosignerUnavailable(_))));
+    assert_eq!(error.await.unwrap().to_string(), "the disk is full");
+    assert!(handle.commit_decision(|_, _| Ok(Ok(()))).await.is_err());
+    assert_eq!(
+        TestLedger::open(directory, &format_rules(), START_MS).request_transfer(1, 10, START_MS),
+        "ok"
+    );
+}
+
+/// Its writer signed 3 ether with nonce 0, and Alice approved 4 ether with nonce 1, at `START_MS`.
+#[test]
+fn ledger_of_format_1_keeps_its_totals_and_votes() {
+    let directory = tempfile::tempdir().unwrap();
+    let fixture =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures/cosigner-ledger-1.sqlite");
+    fs::copy(fixture, directory.path().join("ledger")).unwrap();
+    let mut ledger = TestLedger::open(directory, &(format_rules() + APPROVAL), START_MS);
+    ledger.approve_transfer(BOB, 1, 4);
+    for (nonce, ether, expected) in
+        [(0, 3, "ok"), (1, 4, "ok"), (2, 3, "approval_pending"), (2, 4, "denied")]
+    {
+        assert_eq!(ledger.request_transfer(nonce, ether, START_MS), expected, "nonce {nonce}");
+    }
+}
