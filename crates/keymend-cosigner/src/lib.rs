@@ -1,4 +1,4 @@
-//! A co-signer (T13) that approves transactions by rules, daily limits and people's approvals.
+//! A co-signer (T15) that approves transactions by rules, daily limits and people's approvals.
 //!
 //! It distrusts the client. For each request it recomputes the signing requests from the
 //! transaction, lists the transaction's effects, finds a rule for each, and makes the amounts durable
