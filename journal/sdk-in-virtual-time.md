@@ -44,7 +44,7 @@ No assertion, bound or workload changed. These parts of their setup did:
 | Three tests of ending runtimes ran their mock on a multi-threaded runtime | It runs on a current-thread one. The runtime that ends is the same |
 | `batch_returns_each_result_at_its_index` on 2 threads | Unchanged, and so the only one in real time, since only one thread can pause the clock |
 
-The suite takes 1.7 s on 5 cores. The 3 expected failures still fail with their messages.
+The suite takes 1.7 s on 5 cores. The 3 expected failures still fail with their messages. All 11 mutations whose tests use the mock are still killed.
 
 ## First results with real nodes
 

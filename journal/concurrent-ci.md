@@ -1,0 +1,65 @@
+# CI in 15 minutes
+
+**Problem.** `.ci/run` took 39 to 49 minutes on 32 cores, and stopped at its first failure. Its 10 steps ran one after another.
+
+## Where the time goes
+
+Measured at 35302c95 from a clean checkout on 32 cores, which other builds shared (load 50 to 120), so wall times are upper bounds.
+
+| Part | Wall time | CPU time |
+|---|---|---|
+| Build of all tests | 150 s | 2,560 s |
+| The build with `plaintext-tap`, inside a test | 122 s | 600 s |
+| The Python module | 24 s | 90 s |
+| Python environment | 55 s | 50 s |
+| All 1,744 tests under nextest, 20 at a time | 254 s | 2,180 s |
+| Python SDK; integration | 67 s; 202 s | |
+| Promises | 517 s: 244 s to record, 200 s for 3 scans for secrets | |
+
+The tests need 70 s of the machine's CPU time. The rest is waiting: the CLI's tests take 1,675 s in sum, and use 537 s of CPU time.
+Three tests take about 2 minutes each: the documented deployment, the hedging bounds, and the fixed seeds, of which seed 186
+takes 134 of 200 s. Its ECDSA setups expire every 30 virtual seconds.
+
+## Options
+
+| Option | Result |
+|---|---|
+| nextest, weighted by node count | About 4 minutes instead of 9. Not chosen: CI must run the README's command, and running both doubles the load. It is the next step if that rule is dropped |
+| One `cargo test` per executable | The same gain and the same objection. Not built |
+| Cores for each step | Not built. Compilers would leave the cores of waiting tests unused |
+| Node data on tmpfs | Not built. At load 110, 300 syncs took 3.7 ms at the median and 18 ms at most, so the disk was not the cause of timeouts. Three tests also need `/dev/shm` as a second device |
+| **`cargo test` as it is, the other cluster tests beside it, and all else in idle CPU time** | Chosen. `SCHED_IDLE`, not `nice`: a node's background threads already have nice 10 |
+
+| Further change | Gain |
+|---|---|
+| `--examples` gives the tap build the features of `cargo test`, so it reuses the dependencies | 122 s to 63 s |
+| The scan for secrets compares at a match's offset, instead of searching the file again | 53 s (under a profiler) to 28 s per scan |
+| The five-holder hedging cases run beside the others | 115 s to 76 s |
+| The SDK's tests run in [virtual time](sdk-in-virtual-time.md) | 30 s to 2 s |
+
+Each pair is one run before and one after, under different loads.
+
+## The bound
+
+The critical path is the build, and then `cargo test`, which runs its executables in turn and waits for the slowest test of each.
+The parts above give an estimate of 4 + 9 minutes. `.ci/install`, with two release builds in turn, is the second-longest path.
+
+## Runs beside other builds
+
+Idle priority ranks a process only within its session, because the kernel shares the CPU equally among sessions. The guess that a run
+would hold its own beside other users' builds was wrong.
+
+| Load | Build | `cargo test` | Integration | Promises | Failures by timeout or `overloaded` |
+|---|---|---|---|---|---|
+| 110 to 160 | 262 s | 919 s | 445 s | 675 s | The demo, a node's audit test, the promises' availability check |
+| 150 to 330 | 622 s | 859 s | 460 s | 784 s | The demo, a layout change under load, a restore of 1,000 keys, the availability check |
+
+All of these had passed in the first measurement, and starvation is the probable cause. They remain the tests that depend most on real time.
+The first run also found a race: a forked child kept a closed directory's lock until its `exec`. `DirectoryLock` now unlocks explicitly. The share file
+does not, because the child's later close would count as a foreign write.
+
+## A required rare state
+
+`AbandonedCreationErased` was optional, as one of the states that "fewer than 1 seed in 10,000" reach. It had 9 of 3,000 seeds. That suffices for a long run,
+but the 1,200 seeds of `cargo test` would miss it after 3% of all changes. An activity that lets only 1 or 2 holders commit a creation raises it to
+36 of 3,000, and to 149 of 12,000 new seeds in both ranges, of which none failed.
