@@ -38,6 +38,9 @@ The query cannot keep all 17,000 daily checkpoints of each log. A restore always
 sequence numbers of each process. A logged checkpoint outside all ranges is missing. A restored log that never ran again equals an early copy,
 so both are reported, with the `--until` that the logs cover.
 
+A model review found that the restored node's next checkpoint replaced the one that its peers had not yet logged, which hid a restore of the last minute.
+A peer now also keeps the last checkpoint before a restart (`peer_logs_the_last_checkpoint_before_a_restart`). It keeps one per minute, to bound what a corrupt peer can cause.
+
 Limit: if all logs of a cell are restored to one instant, nothing remembers the rest.
 
 ## The quota

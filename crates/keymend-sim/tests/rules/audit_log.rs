@@ -177,29 +177,49 @@ fn holder_with_an_exhausted_quota_joins_no_dealing_and_says_so() {
     assert_eq!(can_deal, [false, false, false, false, true]);
 }
 
+/// Makes node 1 announce a checkpoint with `sequence`, and runs for 1 s.
+fn announce_checkpoint(cluster: &mut Cluster, sequence: u64) {
+    let checkpoint = keymend_protocol::AuditCheckpoint {
+        sequence,
+        previous_hash: [0; 32],
+        time_ms: 0,
+        public_key: cluster.get_incarnation_key(NodeId(1)).get_public_key(),
+        signature: keymend_crypto::identity::Signature([0; 64]),
+    };
+    cluster.with_node(NodeId(1), |node| node.announce_audit_checkpoint(&checkpoint));
+    cluster.run_for(SECOND);
+}
+
+/// Returns the sequence numbers of the checkpoints of node 1 that `peer` has logged.
+fn list_logged_sequences(cluster: &Cluster, peer: NodeId) -> Vec<u64> {
+    let sequences = cluster.get_audit_events(peer).iter().filter_map(|event| match event {
+        AuditEvent::PeerCheckpoint { node_id: NodeId(1), checkpoint } => Some(checkpoint.sequence),
+        _ => None,
+    });
+    sequences.collect()
+}
+
+/// T4: the log is restored to sequence number 10, and grows beyond its earlier end within the minute.
+#[test]
+fn peer_logs_the_last_checkpoint_before_a_restart() {
+    let mut cluster = Cluster::with_node_count(5);
+    [10, 20].into_iter().for_each(|sequence| announce_checkpoint(&mut cluster, sequence));
+    cluster.restart_node(NodeId(1));
+    cluster.wait_until_ready();
+    [15, 30].into_iter().for_each(|sequence| announce_checkpoint(&mut cluster, sequence));
+    cluster.run_for(200 * SECOND);
+    for peer in [2, 3, 4, 5].map(NodeId) {
+        assert_eq!(list_logged_sequences(&cluster, peer), [10, 20, 30]);
+    }
+}
+
 #[test]
 fn peer_logs_the_latest_checkpoint_at_most_once_a_minute() {
     let mut cluster = Cluster::with_node_count(5);
-    for sequence in 0..100 {
-        let checkpoint = keymend_protocol::AuditCheckpoint {
-            sequence,
-            previous_hash: [0; 32],
-            time_ms: 0,
-            public_key: cluster.get_incarnation_key(NodeId(1)).get_public_key(),
-            signature: keymend_crypto::identity::Signature([0; 64]),
-        };
-        cluster.with_node(NodeId(1), |node| node.announce_audit_checkpoint(&checkpoint));
-        cluster.run_for(SECOND);
-    }
+    (0..100).for_each(|sequence| announce_checkpoint(&mut cluster, sequence));
     cluster.run_for(200 * SECOND);
     for peer in [2, 3, 4, 5].map(NodeId) {
-        let sequences = cluster.get_audit_events(peer).iter().filter_map(|event| match event {
-            AuditEvent::PeerCheckpoint { node_id: NodeId(1), checkpoint } => {
-                Some(checkpoint.sequence)
-            }
-            _ => None,
-        });
-        let sequences = Vec::from_iter(sequences);
+        let sequences = list_logged_sequences(&cluster, peer);
         assert!(matches!(sequences[..], [0, 59..=61, 99]), "{sequences:?}");
     }
 }
