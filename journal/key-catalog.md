@@ -36,7 +36,7 @@ learns of a layout. The same pass is the copy of a replacement, the conversion o
 
 A row whose version the node should hold, and lacks, opens a recovery task. The existing rules for tasks then refuse denials and
 scans, and report the key `blocked` or `unrecoverable`. If only lower versions have 3 shares, the holders deal again, above the row's number.
-Until its round has finished, a node denies no key, and counts as uninformed in a listing and a retirement. A named creation needs the
+Until its round has finished, a node denies no key, and is no evidence in a listing or a retirement. A named creation needs the
 round of the holder itself, or of 3 holders, one of which is honest and refuses for all.
 
 ## Argument
@@ -45,15 +45,15 @@ round of the holder itself, or of 3 holders, one of which is honest and refuses 
 by induction, from 2 or 3. One or two reporters, or one zone, never create a row.
 
 **No forgotten row.** Let a node finish its round without a row or a doubt for key K. Then one step had a majority whose answers lacked K. The
-request went to processes that were linked at one instant, and a process never removes a row. So at that instant a majority of the cell was corrupt or
+request went to processes that were linked at one instant, and a process never removes a row. (One that empties a damaged file counts as lacking its rows from the start of the step.) So at that instant a majority of the cell was corrupt or
 lacked the row. Nodes that are restored in turn therefore do not add up. The result lasts for the process: it takes part in every later dealing of its keys.
-A denial needs 3 holders, a listing 1 informed holder of each key, and a name all 5.
+A denial and a listing need 3 holders with a finished round, and a name all 5 holders, 3 of them with a round.
 
 So **a key or refresh is forgotten only if a majority of its cell lacks its row at one instant**, through restores, lost disks or lies, *and* the earlier rules fail too.
 A row spreads within about a second of the settlement. Until then, and in a cell of 5 or 6 where 3 or 4 holders are a majority, only the earlier rules apply.
 
 **No delay of the main job.** Signing and repair read no row. A blank node starts its pass after its rebuild, and its `is_complete` does not wait.
-A restarted node's `is_complete` waits for its round, for at most 3 s. Undetermined rows open no task. A step without a majority is repeated, with the processes that are linked then.
+A restarted node's report of `is_complete` and its readiness wait for its round, for at most 3 s. Undetermined rows open no task. A step without a majority is repeated, with the processes that are linked then.
 
 **No new way to lose a share.** The only new write of shares is the dealing that replaces a version below the row. It is an ordinary resharing: V1 erases its parent only after the
 new version has settled. Each dealer checks its own row, so a corrupt coordinator cannot cause it.
@@ -67,3 +67,28 @@ new version has settled. Each dealer checks its own row, so a corrupt coordinato
 | Rows written before the client's answer | A round trip and a sync more per creation, and no creation without two thirds of the cell |
 | Rows in memory | 800 MB and 22 s to load at 10 million rows |
 | Storing a row that one node reports once all have answered | A corrupt node's invention would then have 3 reporters, and reserve a name for good |
+
+## What failed on the way
+
+| Attempt | Result |
+|---|---|
+| The round as a condition of the internal `is_recovery_complete` | The delay changed which peers count as completed in R8. Added nodes beside 2 dead ones never completed, and holder counts dropped during a move. Only the status and the readiness wait now |
+| The round without a gate on readiness | 48 directed tests failed: for a few milliseconds a ready node refused names and listings |
+| Revoking the round at each new layout | An import just after a layout change was refused, and added nodes that never start would have revoked it for good. Only a layout that precedes the start, or a retirement, revokes it now |
+| Pages of 512 rows from the start, with only the first step waiting for the rebuild | At 100 kbit/s both slow-link rebuilds stalled: a page takes longer than its timeout, and each retry adds 4 more. Every step now waits while keys are pending, and pages start at 32 rows |
+| A retryable refusal for the seed of a lost key | The entry node returned it at once, instead of collecting `key_unrecoverable` from 3 holders |
+| An unchecked node as "uninformed" in a listing | One corrupt holder could then vouch for 4 restored ones. It now sends no scan |
+| Large pages for a few differing rows | Not built. Rows in flight make every peer differ, so each would send its whole page: by estimate 400 MB/s in a cell of 48 at 100 creations/s. Nearly equal children are split to 16 rows, at one step per second |
+
+## The limit
+
+With a majority of the cell restored, blank or corrupt, and the rest silent, the running nodes receive the same messages as in a run in which the key was never created and the rest is down.
+In that run they must serve (T3, P4), list, and let dead nodes be drained. If the rest answers but could not be 3 holders, the run equals one in which it has invented the row (K2).
+So no design that keeps those promises closes the case. The 5-node tests of the former known issues now assert this limit, and `tests/rules/catalog.rs` has each on 12 nodes.
+
+The first seconds of a row are a choice, not such a limit: writing it before the client's answer would close them, at the price in the table above.
+
+## Retained damage
+
+A power loss can leave a page or a record that names no key, or a key that never settled. Erasing it because no row is missing would make a share's erasure depend on the catalog.
+So it stays, and is only a warning once every row has its 5 shares. If the nodes with damage could be all 5 holders of a key, the check still fails: the key can predate the catalog, or all nodes can have misread both files.

@@ -13,7 +13,7 @@ use crate::api::{
     RequestError, Response,
 };
 use crate::audit_witness::{self, AuditWitness};
-use crate::catalog::Catalog;
+use crate::catalog::{self, Catalog};
 use crate::cluster::{
     CheckedRequest, ClusterState, MergeOutcome, OperatorChain, SignedChange, VoteRefusal,
     VoteResponse,
@@ -487,6 +487,8 @@ impl Node {
             }
             Event::KeyErased(key_id) => reconciler.end_task_of_erased_key(context, key_id),
             Event::RowsFound(rows) => {
+                let lost = rows.iter().filter(|row| reconciler.is_unrecoverable(&row.key_id));
+                catalog::announce_lost_rows(context, lost.copied());
                 rows.into_iter().for_each(|row| reconciler.check_row(context, row))
             }
             Event::CatalogRoundChanged => self.health.announce_condition(context, reconciler),

@@ -22,6 +22,24 @@ pub(super) struct Announcements {
     tick_count: u32,
 }
 
+/// K5: a lost key does not move, so its holders announce it to its cell in the newest layout.
+pub(crate) fn announce_lost_rows(context: &mut Context, rows: impl Iterator<Item = Row>) {
+    let Some(newest) = context.cluster.get_newest_layout().cloned() else { return };
+    let mut batches = BTreeMap::<_, Vec<_>>::new();
+    for row in rows {
+        let members = &newest.select_cell(row.key_id.get_seed()).members;
+        let node_ids = members.iter().map(|member| member.node_id);
+        let is_foreign =
+            |id: &NodeId| *id != context.id && !context.links.get_cell_peers().contains(id);
+        node_ids.filter(is_foreign).for_each(|id| batches.entry(id).or_default().push(row));
+    }
+    for (node_id, rows) in batches {
+        for rows in rows.chunks(MAX_MESSAGE_ROWS) {
+            context.send_message(node_id, CatalogMessage::Announcement(rows.into()));
+        }
+    }
+}
+
 impl Announcements {
     /// Announces `row` at the next tick. This node must be a holder of its version.
     pub(super) fn queue_row(&mut self, row: Row) {
@@ -52,7 +70,7 @@ impl Announcements {
             return false;
         };
         let report_count = self.report_counts.entry(sender).or_default();
-        if *report_count * context.links.get_cell_peers().len() >= MAX_REPORT_COUNT {
+        if *report_count * context.links.get_cell_peers().len().max(1) >= MAX_REPORT_COUNT {
             return false;
         }
         *report_count += 1;

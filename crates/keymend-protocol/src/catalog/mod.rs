@@ -19,6 +19,7 @@ use keymend_crypto::THRESHOLD;
 use serde::{Deserialize, Serialize};
 
 use self::announcement::Announcements;
+pub(crate) use self::announcement::announce_lost_rows;
 use self::decide::{PageDecision, Voters, decide_page};
 use self::pass::{Pass, StepOutcome};
 pub(crate) use self::round::CatalogRound;
@@ -57,7 +58,7 @@ const MIN_URGENT_ROW_COUNT: usize = 8;
 /// A message of the catalog.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum CatalogMessage {
-    /// The versions that have just settled on the sender, which is one of their holders.
+    /// Versions that have just settled, or are lost and change cells. The sender is one of their holders.
     Announcement(Vec<Row>),
     /// The query of the step with this ID.
     Request(u64, CatalogQuery),
@@ -166,9 +167,7 @@ impl Catalog {
         sender: NodeId,
         message: CatalogMessage,
     ) {
-        if sender != context.id && !context.links.get_cell_peers().contains(&sender) {
-            return;
-        }
+        let is_member = sender == context.id || context.links.get_cell_peers().contains(&sender);
         match message {
             CatalogMessage::Announcement(mut rows) => {
                 rows.truncate(MAX_MESSAGE_ROWS);
@@ -179,6 +178,7 @@ impl Catalog {
                     report_rows(context, rows);
                 }
             }
+            _ if !is_member => {}
             CatalogMessage::Request(step_id, query) => {
                 self.answer_query(context, sender, step_id, query)
             }

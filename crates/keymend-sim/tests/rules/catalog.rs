@@ -252,6 +252,23 @@ fn first_listing_has_a_key_that_was_restored_to_a_retired_layout_in_cells_of_twe
     });
 }
 
+#[test]
+fn lost_key_keeps_its_name_in_another_cell() {
+    let options = ClusterOptions { node_count: 24, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let key = create_named_key(&mut cluster).record;
+    cluster.run_for(SPREAD_TIME);
+    key.holders.iter().for_each(|node_id| cluster.destroy_node(*node_id));
+    key.holders.iter().for_each(|node_id| cluster.replace_node(*node_id));
+    cluster.run_for(SPREAD_TIME);
+    swap_cells(&mut cluster);
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+    cluster.retire_old_layouts();
+    let holder = cluster.get_holders(key.key_id)[0];
+    assert_key_remembered(&mut cluster, holder, key.key_id);
+    assert_eq!(create_name(&mut cluster, holder), Err(ErrorCode::KeyUnrecoverable));
+}
+
 /// Restores all holders of a key to before a refresh that the clocks have dated `skew_ms` ahead.
 /// Returns the version that they then settle, and that refresh.
 fn restore_before_refresh(skew_ms: i64) -> (Cluster, CertifiedRecord, CertifiedRecord) {

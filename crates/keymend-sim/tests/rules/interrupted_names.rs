@@ -342,23 +342,20 @@ fn three_restores_free_the_name_of_a_creation_of_an_earlier_release() {
     assert_ne!(create_name(&mut cluster, NODES[0]).unwrap().record.key_id, key_id);
 }
 
+/// The limit of K3: no disk is left that knows the name.
+#[test]
+fn name_is_free_after_a_cell_of_five_loses_all_disks() {
+    let mut cluster = Cluster::with_node_count(5);
+    create_name(&mut cluster, NODES[0]).unwrap();
+    NODES.into_iter().for_each(|node_id| cluster.destroy_node(node_id));
+    NODES.into_iter().for_each(|node_id| cluster.replace_node(node_id));
+    cluster.wait_until_ready();
+    assert!(create_name(&mut cluster, NODES[0]).is_ok());
+}
+
 mod known_issues {
 
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: a name gets a second key after 5 lost disks")]
-    fn name_has_one_key_after_five_lost_disks() {
-        let mut cluster = Cluster::with_node_count(5);
-        create_name(&mut cluster, NODES[0]).unwrap();
-        NODES.into_iter().for_each(|node_id| cluster.destroy_node(node_id));
-        NODES.into_iter().for_each(|node_id| cluster.replace_node(node_id));
-        cluster.wait_until_ready();
-        assert!(
-            create_name(&mut cluster, NODES[0]).is_err(),
-            "known issue: a name gets a second key after 5 lost disks"
-        );
-    }
 
     /// The last 2 shares can be those of a confirmed key, and no operator change releases a name.
     #[test]

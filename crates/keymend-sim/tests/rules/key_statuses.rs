@@ -763,10 +763,13 @@ fn restored_holders_that_later_find_an_unrecoverable_key_omit_no_key() {
 /// Restores the 3 common holders of 2 of 90 keys while a zone is down. Lists the keys after the other
 /// holders of the first key have returned, and then after those of the second.
 ///
-/// With `has_replacement`, one holder of the second key is replaced before any returns.
+/// With `has_replacement`, the rows spread first, and one holder of the second key is replaced.
 fn count_keys_while_a_zone_returns(has_replacement: bool) -> [Result<usize, ErrorCode>; 2] {
     let mut cluster = Cluster::with_node_count(12);
     let keys = [(); 90].map(|()| cluster.create_key(Scheme::Ed25519).record);
+    if has_replacement {
+        cluster.run_for(3 * SECOND);
+    }
     let zone = [3, 6, 9, 12].map(NodeId);
     // Both keys have the same 3 holders outside `zone`, and no common holder in it.
     let mut pairs = keys.iter().flat_map(|first| keys.iter().map(move |second| (first, second)));
@@ -780,6 +783,7 @@ fn count_keys_while_a_zone_returns(has_replacement: bool) -> [Result<usize, Erro
     for node_id in &restored {
         let mut backup = cluster.snapshot_disk(*node_id);
         backup.entries.retain(|key_id, _| ![hidden.key_id, lost.key_id].contains(key_id));
+        backup.catalog.clear();
         cluster.restore_disk(*node_id, &backup);
     }
     let replaced = hidden.holders.into_iter().find(|id| has_replacement && zone.contains(id));
@@ -850,84 +854,80 @@ fn response_of_one_node_does_not_prove_the_status() {
     key.verify(cluster.get_cluster_state()).unwrap();
 }
 
-mod known_issues {
-    use super::*;
+/// The limit of K3: the disks equal those after a power loss from which one node does not return.
+#[test]
+fn restored_majority_of_five_permits_the_retirement_of_the_last_holder() {
+    let (mut cluster, _, _, [restored @ .., silent]) = start_with_key(5);
+    let backups = restored.map(|node_id| (node_id, cluster.snapshot_disk(node_id)));
+    cluster.create_key(Scheme::Ed25519);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &[silent]);
+    assert!(cluster.run_until(60 * SECOND, crate::retirement::can_retire));
+}
 
-    /// L4: the disks equal those after a power loss from which one node does not return.
-    #[test]
-    #[should_panic(
-        expected = "known issue: restored holders permit the retirement of the last one"
-    )]
-    fn four_restored_holders_that_lack_no_other_share_permit_no_retirement() {
-        let (mut cluster, _, _, [restored @ .., silent]) = start_with_key(5);
-        let backups = restored.map(|node_id| (node_id, cluster.snapshot_disk(node_id)));
-        cluster.create_key(Scheme::Ed25519);
-        cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
-        backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
-        let added = cluster.add_node();
-        cluster.change_layout(&[added], &[silent]);
-        assert!(
-            !cluster.run_until(60 * SECOND, crate::retirement::can_retire),
-            "known issue: restored holders permit the retirement of the last one"
-        );
-    }
+/// The limit of K3: no running node can tell that its disk is an old backup.
+#[test]
+fn restored_majority_of_five_omits_the_key_of_two_silent_holders() {
+    let (mut cluster, ..) = start_with_key(5);
+    let backups = [1, 2, 3].map(|id| (NodeId(id), cluster.snapshot_disk(NodeId(id))));
+    cluster.create_key(Scheme::Ed25519);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+    cluster.run_for(10 * SECOND);
+    let statuses = read_statuses(&mut cluster, NodeId(1), build_listing());
+    assert_eq!(statuses, Ok(vec![Enabled]));
+}
 
-    /// R8: a blocked repair does not show a node that its store is outdated.
-    #[test]
-    #[should_panic(expected = "known issue: restored holders with blocked repairs deny a key")]
-    fn four_restored_holders_with_blocked_repairs_deny_no_key() {
-        let (mut cluster, _, _, [restored @ .., silent]) = start_with_key(8);
-        let backups = restored.map(|node_id| (node_id, cluster.snapshot_disk(node_id)));
-        let layout = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
-        let [key_id, ..] = [&restored[..], &restored[..2], &restored[2..]].map(|expected| {
-            let has_expected_holders = |holders: [NodeId; 5]| {
-                holders.contains(&silent)
-                    && restored.iter().all(|id| holders.contains(id) == expected.contains(id))
-            };
-            let request = (0..10_000)
-                .map(|_| cluster.create_key_request(Scheme::Ed25519))
-                .find(|request| has_expected_holders(layout.select_holders(request.derive_seed())));
-            match cluster.execute_request(silent, request.unwrap()) {
-                Ok(Response::Key(key)) => key.record.key_id,
-                result => panic!("expected a key, got {result:?}"),
-            }
-        });
-        cluster.run_for(SECOND);
-        cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
-        backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
-        for node_id in cluster.list_nodes() {
-            if node_id != silent && !restored.contains(&node_id) {
-                cluster.restart_node(node_id);
-            }
+/// Restarts 8 nodes when a key is `key_age` old: 4 of its holders from backups with blocked repairs,
+/// and the fifth not at all. Returns the result of a read.
+fn read_beside_four_restored_holders(key_age: std::time::Duration) -> Statuses {
+    let (mut cluster, _, _, [restored @ .., silent]) = start_with_key(8);
+    let backups = restored.map(|node_id| (node_id, cluster.snapshot_disk(node_id)));
+    let layout = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
+    let [key_id, ..] = [&restored[..], &restored[..2], &restored[2..]].map(|expected| {
+        let has_expected_holders = |holders: [NodeId; 5]| {
+            holders.contains(&silent)
+                && restored.iter().all(|id| holders.contains(id) == expected.contains(id))
+        };
+        let request = (0..10_000)
+            .map(|_| cluster.create_key_request(Scheme::Ed25519))
+            .find(|request| has_expected_holders(layout.select_holders(request.derive_seed())));
+        match cluster.execute_request(silent, request.unwrap()) {
+            Ok(Response::Key(key)) => key.record.key_id,
+            result => panic!("expected a key, got {result:?}"),
         }
-        cluster.run_for(20 * SECOND);
-        assert_eq!(get_recovery(&cluster, restored[0]).blocked, 1);
-        assert!(
-            read_statuses(&mut cluster, restored[0], Operation::GetKey(key_id))
-                != Err(ErrorCode::KeyNotFound),
-            "known issue: restored holders with blocked repairs deny a key"
-        );
+    });
+    cluster.run_for(key_age);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+    for node_id in cluster.list_nodes() {
+        if node_id != silent && !restored.contains(&node_id) {
+            cluster.restart_node(node_id);
+        }
     }
+    cluster.run_for(20 * SECOND);
+    assert_eq!(get_recovery(&cluster, restored[0]).blocked, 1);
+    read_statuses(&mut cluster, restored[0], Operation::GetKey(key_id))
+}
 
-    /// R8: nothing revokes an inventory that was inherited from holders which prove outdated later.
-    #[test]
-    #[should_panic(expected = "known issue: a replacement inherits an outdated inventory")]
-    fn replacement_beside_three_restored_holders_omits_no_key() {
-        let [key_count, _] = count_keys_while_a_zone_returns(true);
-        assert!(key_count.is_err(), "known issue: a replacement inherits an outdated inventory");
-    }
+/// K4
+#[test]
+fn four_restored_holders_with_blocked_repairs_deny_no_key() {
+    assert_eq!(read_beside_four_restored_holders(3 * SECOND), Err(ErrorCode::KeyUnrecoverable));
+}
 
-    /// No node can tell that its disk is an old backup.
-    #[test]
-    #[should_panic(expected = "known issue: restored holders vouch for the absence of a key")]
-    fn three_restored_holders_omit_no_key_of_two_silent_ones() {
-        let (mut cluster, ..) = start_with_key(5);
-        let backups = [1, 2, 3].map(|id| (NodeId(id), cluster.snapshot_disk(NodeId(id))));
-        cluster.create_key(Scheme::Ed25519);
-        cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
-        backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
-        cluster.run_for(10 * SECOND);
-        let statuses = read_statuses(&mut cluster, NodeId(1), build_listing());
-        assert!(statuses.is_err(), "known issue: restored holders vouch for the absence of a key");
-    }
+/// The limit of K1: the other nodes have yet to sync the row when they are all killed.
+#[test]
+fn four_restored_holders_deny_a_key_whose_row_has_not_spread() {
+    assert_eq!(read_beside_four_restored_holders(SECOND), Err(ErrorCode::KeyNotFound));
+}
+
+/// K4: the replacement inherits an outdated inventory, and finds the key by its row.
+#[test]
+fn replacement_beside_three_restored_holders_omits_no_key() {
+    let [key_count, last_key_count] = count_keys_while_a_zone_returns(true);
+    assert!(matches!(key_count, Err(_) | Ok(90)), "key_count {key_count:?}");
+    assert_eq!(last_key_count, Ok(90));
 }

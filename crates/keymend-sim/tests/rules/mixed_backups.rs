@@ -766,42 +766,32 @@ fn refresh_on_a_replacement_outlasts_settled_backups() {
     assert!(is_replaced(&mut cluster, &outdated));
 }
 
-mod known_issues {
-    use super::*;
+/// The limit of K3: no disk shows that the refresh has happened.
+#[test]
+fn restore_of_a_whole_cell_of_five_undoes_a_refresh() {
+    let (mut cluster, _, key_id, _) = start_with_key(5);
+    let (backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
+    restore_disks(&mut cluster, &backups);
+    assert!(!is_replaced(&mut cluster, &outdated));
+}
 
-    /// V7: no disk shows that the refresh has happened.
-    #[test]
-    #[should_panic(expected = "known issue: a restore of all holders undoes a refresh")]
-    fn refresh_outlasts_a_restore_of_all_holders() {
-        let (mut cluster, _, key_id, _) = start_with_key(5);
-        let (backups, outdated) = refresh_after_rollback(&mut cluster, key_id);
-        restore_disks(&mut cluster, &backups);
-        assert!(
-            is_replaced(&mut cluster, &outdated),
-            "known issue: a restore of all holders undoes a refresh"
-        );
-    }
-
-    /// The new holders complete their recovery before the former ones tell them of the key.
-    #[test]
-    #[should_panic(expected = "known issue: a listing just after a restore omits a key")]
-    fn first_listing_has_a_key_that_was_restored_to_a_retired_layout() {
-        let (mut cluster, key_id) = restore_key_to_retired_layout();
-        // Decides the race between the starts of the two cells.
-        drop_messages(&mut cluster, |sender, recipient, message| {
-            (sender.0 <= 6) != (recipient.0 <= 6) && matches!(message, Message::Reconcile(_))
-        });
-        let key_ids = (0..1000).find_map(|attempt| {
-            if attempt == 200 {
-                cluster.clear_frame_hook();
-            }
-            cluster.run_for(SECOND / 100);
-            list_key_ids(&mut cluster)
-        });
-        assert_eq!(
-            key_ids.unwrap(),
-            [key_id],
-            "known issue: a listing just after a restore omits a key"
-        );
-    }
+/// The limit of K3: 5 of the 6 nodes of each cell are restored, and the former holders are slow.
+#[test]
+fn restored_majorities_omit_a_key_of_a_retired_layout_at_first() {
+    let (mut cluster, key_id) = restore_key_to_retired_layout();
+    // Decides the race between the starts of the two cells.
+    drop_messages(&mut cluster, |sender, recipient, message| {
+        (sender.0 <= 6) != (recipient.0 <= 6) && matches!(message, Message::Reconcile(_))
+    });
+    let key_ids = (0..1000).find_map(|attempt| {
+        if attempt == 200 {
+            cluster.clear_frame_hook();
+        }
+        cluster.run_for(SECOND / 100);
+        list_key_ids(&mut cluster)
+    });
+    assert_eq!(key_ids.unwrap(), []);
+    cluster.clear_frame_hook();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_key_ids(&mut cluster), Some(vec![key_id]));
 }

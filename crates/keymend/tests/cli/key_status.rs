@@ -117,7 +117,7 @@ async fn delivers_a_change_although_the_outdated_cluster_file_cannot_be_saved() 
     assert_eq!(workspace.run_json(&format!("key show {key_id}"))["status"], "disabled");
 }
 
-/// R8: the nodes keep their identities, and the second start finds the new, empty share files.
+/// R8: the nodes keep their identities but no rows. The second start finds the new, empty share files.
 async fn check_lost_records(lose_records: impl Fn(&Workspace, NodeId, &Path)) {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;
@@ -134,6 +134,7 @@ async fn check_lost_records(lose_records: impl Fn(&Workspace, NodeId, &Path)) {
         for node_id in node_ids {
             if is_first_start {
                 let path = workspace.get_path(&format!("node-{node_id}/data/shares"));
+                std::fs::remove_file(path.with_file_name("catalog")).unwrap();
                 lose_records(&workspace, node_id, &path);
             }
             cluster.restart_node(node_id).await.unwrap();
