@@ -59,3 +59,9 @@ The changes only add keys at risk, except for isolated nodes.
 
 The directed tests' `read_statuses` applies the HTTP handler's `check_determined`, so their assertions are unchanged. The random listing accepts partial pages during the faults, and still requires each
 confirmed key exactly once. V2's check skips the status `undetermined`. The final listing accepts no such page.
+
+## A path that drops full-size packets
+
+An idle link carries only small heartbeats. A node that received no full-size packet therefore counted as a verified holder, `can-stop` permitted a stop that depended on it, and then no ECDSA request signed.
+Each link now writes 1,600 bytes of empty fragments before its first frame and every 10 s, so the node loses its links and counts as isolated. That costs 7.5 KB/s per node in a cell of 48, by calculation, and needs no new frame type.
+Padding of 9 KB would also cover jumbo frames that exceed a path's limit only slightly. It was rejected, because a start would then put 420 KB on a slow link.

@@ -11,6 +11,8 @@ use keymend_protocol::Priority;
 
 const HEADER_LENGTH: usize = 4;
 const FRAGMENT_FLAG: u32 = 1 << 31;
+/// Empty fragments, which a receiver ignores. They exceed the payload of a packet of 1,500 bytes.
+pub(super) const PADDING: [[u8; HEADER_LENGTH]; 400] = [FRAGMENT_FLAG.to_le_bytes(); _];
 /// A segment that has reached this length accepts no further frame.
 pub(super) const SEGMENT_LENGTH: usize = 32 * 1024;
 /// Holds a segment of small frames, and fits the largest packet that a kernel builds.

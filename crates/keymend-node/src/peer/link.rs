@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::Connection;
-use super::framing::{FrameReader, ReceiveQueue, SEGMENT_LENGTH, SendQueue};
+use super::framing::{FrameReader, PADDING, ReceiveQueue, SEGMENT_LENGTH, SendQueue};
 use super::link_set::MAX_FRAME_LENGTH;
 
 /// How long a closed link may take to deliver its queued frames.
@@ -135,6 +135,11 @@ impl Link {
             let length = chunk.len();
             plaintext.consume(length);
         }
+    }
+
+    /// Puts padding before the queued frames. The TLS buffer always ends at a frame boundary.
+    pub fn write_padding(&mut self) -> io::Result<()> {
+        self.tls.writer().write_all(PADDING.as_flattened())
     }
 
     /// Writes all signing frames and then one background fragment, unless the socket is full (R9).

@@ -30,6 +30,10 @@ const MAX_DEFERRED_LENGTH: usize = 2 << 20;
 /// This many signing frames share the cost of a packet so well that they wait for no further one.
 const MAX_WAITING_FRAME_COUNT: usize = 32;
 
+/// R10: heartbeats are small, so an idle link would survive a path that drops full-size packets, until
+/// the first ECDSA message. Padding on its first write and at this interval makes it fail at once.
+const PADDING_INTERVAL: Duration = Duration::from_secs(10);
+
 /// The open links. A link that can make progress reports itself by an [`Event::LinkReady`].
 pub(crate) struct LinkSet {
     links: BTreeMap<LinkId, LinkState>,
@@ -52,6 +56,7 @@ struct LinkState {
     waker: Waker,
     flush: Flush,
     written_at: Option<Instant>,
+    padded_at: Option<Instant>,
     /// The signing frames since then.
     signing_frame_count: usize,
 }
@@ -101,6 +106,7 @@ impl LinkSet {
             waker,
             flush: Flush::NotNeeded,
             written_at: None,
+            padded_at: None,
             signing_frame_count: 0,
         };
         self.links.insert(link_id, state);
@@ -264,6 +270,10 @@ impl LinkState {
 
     fn write_frames(&mut self, now: Instant) -> io::Result<()> {
         (self.flush, self.written_at, self.signing_frame_count) = (Flush::NotNeeded, None, 0);
+        if self.padded_at.is_none_or(|time| now - time >= PADDING_INTERVAL) {
+            self.padded_at = Some(now);
+            self.link.write_padding()?;
+        }
         match self.link.poll_send(&mut Context::from_waker(&self.waker))? {
             Poll::Pending => self.flush = Flush::Blocked,
             Poll::Ready(()) if self.link.get_queued_length() > 0 => self.flush = Flush::Pending,
