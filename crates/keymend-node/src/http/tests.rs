@@ -394,3 +394,33 @@ async fn abandoned_request_keeps_its_reservation() {
     };
     assert!(reply.is_closed() && reservation.is_some());
 }
+
+/// V2: a client of an earlier release would overlook the unresolved key.
+#[tokio::test]
+async fn page_with_an_unresolved_key_needs_the_header() {
+    use keymend_protocol::api::{KeyPage, Response};
+
+    let operation = Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 10 };
+    let item = Item { request_id: REQUEST_ID, operation };
+    for (value, expected_status) in [(None, 503), (Some("0"), 503), (Some("1"), 200)] {
+        let authorization = format_authorization(&sign_items(std::slice::from_ref(&item)));
+        let mut request = axum::http::Request::get(format_target(&item).unwrap())
+            .header("authorization", authorization);
+        if let Some(value) = value {
+            request = request.header(keymend_api::UNDETERMINED_HEADER, value);
+        }
+        let (sender, mut events) = EventSender::create_channel();
+        tokio::spawn(async move {
+            if let Some(Event::Command(Command::SubmitRequests(.., reply))) = events.recv().await {
+                let page = KeyPage { unresolved_key_ids: vec![KEY_ID], ..KeyPage::default() };
+                let _ = reply.send(vec![Ok(Response::KeyPage(page))]);
+            }
+        });
+        let call =
+            create_test_router(CLUSTER_ID, sender).call(request.body(Body::empty()).unwrap());
+        let (head, body) = call.await.unwrap().into_parts();
+        let body = String::from_utf8(to_bytes(body, usize::MAX).await.unwrap().into()).unwrap();
+        let names_key = body.contains(&KEY_ID.to_string());
+        assert_eq!((head.status.as_u16(), names_key), (expected_status, expected_status == 200));
+    }
+}

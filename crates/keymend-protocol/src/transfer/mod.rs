@@ -30,6 +30,7 @@ pub(crate) enum TransferResult {
     /// The waiting time that a client's timestamps prove.
     Timestamps(Requester, RecoverySetId, Option<u64>),
     Dealing(Requester, Result<Box<BackupDealing>, TransferError>),
+    ShareProof(Requester, Box<ShareProof>),
 }
 
 impl From<TransferResult> for JobResult {
@@ -72,6 +73,9 @@ impl Transfers {
             TransferStep::ExportKey(set_id, key_id, digest) => self
                 .export_key(context, requester, &request, *set_id, (*namespace, *key_id, *digest))
                 .map(|()| None),
+            TransferStep::ProveShares(challenge, versions) => {
+                self.prove_shares(context, requester, &request, *challenge, versions).map(|()| None)
+            }
             TransferStep::ListShares(seeds) => {
                 shares::list_shares(context, reconciler, &request, seeds).map(Some)
             }
@@ -164,6 +168,9 @@ impl Transfers {
         let (requester, output) = match result {
             TransferResult::Timestamps(requester, set_id, proven_proven_ms) => {
                 (requester, self.adopt_start(context, set_id, proven_proven_ms))
+            }
+            TransferResult::ShareProof(requester, proof) => {
+                (requester, Ok(TransferOutput::ShareProof(*proof)))
             }
             TransferResult::Dealing(requester, dealing) => {
                 let output = dealing.map(|dealing| TransferOutput::Dealing(*dealing));

@@ -1,12 +1,17 @@
-//! X3: a node's own word on its shares, by which a restore tells intact keys from lost ones.
+//! X3: a node's word on its shares and its proof of them, by which a restore tells intact keys from lost ones.
 
 use std::collections::BTreeSet;
 
-use super::{MAX_LISTED_SEED_COUNT, StoredShares, TransferOutput, create_invalid_request_error};
+use super::{
+    MAX_LISTED_SEED_COUNT, ShareStatement, StoredShares, TransferOutput, TransferResult, Transfers,
+    create_invalid_request_error,
+};
 use crate::api::{BlockReason, ErrorCode, KeyState, Request, RequestError};
 use crate::cluster::Permission;
+use crate::entropy::Purpose;
 use crate::key::{HeldVersion, Stage};
 use crate::reconcile::Reconciler;
+use crate::route::Requester;
 use crate::{Context, KeyId, RecordDigest, Seed};
 
 /// Answers [`super::TransferStep::ListShares`].
@@ -16,18 +21,7 @@ pub(super) fn list_shares(
     request: &Request,
     seeds: &[(Seed, Option<RecordDigest>)],
 ) -> Result<TransferOutput, RequestError> {
-    // T5: a seed does not determine the namespace of its key.
-    let client = context.cluster.get_clients().get(&request.authorization.client);
-    if !client.is_some_and(|client| client.has_permission(Permission::Read, None)) {
-        let message = "the client lacks the permission Read in all namespaces";
-        return Err(RequestError::new(ErrorCode::PermissionDenied, message));
-    }
-    if seeds.len() > MAX_LISTED_SEED_COUNT {
-        return Err(create_invalid_request_error(format!(
-            "got {} seeds; the limit is {MAX_LISTED_SEED_COUNT}",
-            seeds.len()
-        )));
-    }
+    check_request(context, request, seeds.len())?;
     let mut keys = Vec::new();
     for (seed, omitted_digest) in seeds {
         let range = KeyId::new(*seed, [0; 24])..=KeyId::new(*seed, [0xff; 24]);
@@ -55,4 +49,57 @@ pub(super) fn list_shares(
         }
     }
     Ok(TransferOutput::Shares(keys))
+}
+
+impl Transfers {
+    /// Starts the job that answers [`super::TransferStep::ProveShares`].
+    pub(super) fn prove_shares(
+        &mut self,
+        context: &mut Context,
+        requester: Requester,
+        request: &Request,
+        challenge: [u8; 16],
+        versions: &[(KeyId, RecordDigest)],
+    ) -> Result<(), RequestError> {
+        check_request(context, request, versions.len())?;
+        let find_version = |(key_id, digest): &(KeyId, RecordDigest)| {
+            let held =
+                context.keys.get_entry(key_id).and_then(|entry| entry.find_committed(digest));
+            held.cloned().ok_or_else(|| {
+                let message =
+                    format!("node_id {} lacks that version of key_id {key_id}", context.id);
+                RequestError::new(ErrorCode::Unavailable, message)
+            })
+        };
+        let versions: Vec<HeldVersion> =
+            versions.iter().map(find_version).collect::<Result<_, _>>()?;
+        let (node_id, entropy) = (context.id, context.entropy.clone());
+        self.start_job(context, move || {
+            let records = versions.iter().map(|held| &*held.record).collect();
+            let shares = Vec::from_iter(versions.iter().map(|held| held.share.as_ref()));
+            let mut rng = entropy.create_generator(Purpose::PossessionProof);
+            let proof =
+                ShareStatement { challenge, node_id, records }.prove_shares(&shares, &mut rng);
+            TransferResult::ShareProof(requester, proof.into())
+        })
+    }
+}
+
+fn check_request(
+    context: &Context,
+    request: &Request,
+    seed_count: usize,
+) -> Result<(), RequestError> {
+    // T5: a seed does not determine the namespace of its key.
+    let client = context.cluster.get_clients().get(&request.authorization.client);
+    if !client.is_some_and(|client| client.has_permission(Permission::Read, None)) {
+        let message = "the client lacks the permission Read in all namespaces";
+        return Err(RequestError::new(ErrorCode::PermissionDenied, message));
+    }
+    if seed_count > MAX_LISTED_SEED_COUNT {
+        return Err(create_invalid_request_error(format!(
+            "got {seed_count} seeds; the limit is {MAX_LISTED_SEED_COUNT}"
+        )));
+    }
+    Ok(())
 }

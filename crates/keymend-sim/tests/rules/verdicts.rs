@@ -5,6 +5,7 @@ use keymend_protocol::api::{ErrorCode, KeyPage, Operation, Response};
 use keymend_protocol::key::EffectiveStatus::{self, Enabled, Undetermined};
 use keymend_protocol::list::ListMessage;
 use keymend_protocol::message::Message;
+use keymend_protocol::transfer::{ShareStatement, TransferOutput, TransferStep};
 use keymend_protocol::{KeyId, Namespace, NodeId};
 use keymend_sim::{Cluster, Verdict};
 
@@ -158,4 +159,38 @@ fn blocker_names_the_remedy_for_a_drained_node_that_cannot_erase() {
         cluster.crash_node(drained);
         assert!(cluster.run_until(10 * SECOND, crate::retirement::can_retire));
     }
+}
+
+/// X3
+#[test]
+fn share_proof_holds_only_for_its_holder_challenge_and_versions() {
+    let (mut cluster, first, _, [holder, other, ..]) = start_with_key(5);
+    let second = cluster.create_key(Scheme::Bip340);
+    let records = vec![&*first.record, &*second.record];
+    let versions = records.iter().map(|record| (record.key_id, record.compute_version_id().digest));
+    let step = TransferStep::ProveShares([1; 16], versions.collect());
+    let Ok(TransferOutput::ShareProof(proof)) = cluster.execute_transfer_step(holder, step.clone())
+    else {
+        panic!("expected a proof from node_id {holder}")
+    };
+    let is_proved = |challenge, node_id, count| {
+        ShareStatement { challenge, node_id, records: records[..count].into() }.is_proved_by(&proof)
+    };
+    assert!(is_proved([1; 16], holder, 2));
+    assert!(!is_proved([2; 16], holder, 2) && !is_proved([1; 16], other, 2));
+    assert!(!is_proved([1; 16], holder, 1));
+    // The other holder's shares do not prove the statement about `holder`.
+    let entries = &cluster.get_disk(other).entries;
+    let shares = Vec::from_iter(
+        records.iter().map(|record| entries[&record.key_id].versions[0].share.clone()),
+    );
+    let statement = ShareStatement { challenge: [1; 16], node_id: holder, records };
+    let shares = Vec::from_iter(shares.iter().map(AsRef::as_ref));
+    assert!(!statement.is_proved_by(&statement.prove_shares(&shares, cluster.get_rng())));
+    cluster.refresh_key(holder, first.record.key_id).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(
+        cluster.execute_transfer_step(holder, step).unwrap_err().code,
+        ErrorCode::Unavailable
+    );
 }

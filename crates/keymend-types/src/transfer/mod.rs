@@ -6,6 +6,7 @@ mod backup;
 mod carried;
 mod hold;
 mod import;
+mod possession;
 
 use keymend_crypto::encryption::EncryptionKey;
 use keymend_crypto::transfer::{DEALING_LENGTH, EncryptedDealing};
@@ -21,6 +22,7 @@ pub use self::import::{
     Dealer, Import, ImportArguments, ImportEntry, ImportKeys, MAX_DEALER_COUNT, SignedImportKey,
     SourceDealing, build_key_tree,
 };
+pub use self::possession::{ShareProof, ShareStatement};
 use crate::cluster::{ClusterState, Permission};
 use crate::encoding::ByteArray;
 use crate::key::{CertifiedRecord, Endorsement, RecordError, VersionId};
@@ -43,6 +45,9 @@ pub enum TransferStep {
     /// Yields [`TransferOutput::Shares`] for the keys with these seeds, without the record of the
     /// version beside a seed. It needs the permission in all namespaces.
     ListShares(Vec<(Seed, Option<RecordDigest>)>),
+    /// Yields [`TransferOutput::ShareProof`] for these committed versions and this challenge. It needs
+    /// the permission in all namespaces.
+    ProveShares([u8; 16], Vec<(KeyId, RecordDigest)>),
 }
 
 impl TransferStep {
@@ -51,7 +56,7 @@ impl TransferStep {
         match self {
             Self::OpenImport(_) | Self::CloseImport(_) => Permission::Create,
             Self::OpenBackup(..) | Self::ExportKey(..) => Permission::Export,
-            Self::ListShares(_) => Permission::Read,
+            Self::ListShares(_) | Self::ProveShares(..) => Permission::Read,
         }
     }
 }
@@ -70,6 +75,8 @@ pub enum TransferOutput {
     Dealing(BackupDealing),
     /// What the node stores of each key.
     Shares(Vec<StoredShares>),
+    /// The proof that the node knows its shares.
+    ShareProof(ShareProof),
 }
 
 /// What one node stores durably of one key. It is unverified, and contains no secret.

@@ -19,6 +19,53 @@ int connect(int descriptor, const void *address, unsigned length) {
 }
 "#;
 
+/// A library for `LD_PRELOAD`. Once the file `small-mtu` exists, a peer connection delivers nothing
+/// from the first read that needs a full-size packet. `API_PORT` is exempt.
+const PACKET_LOSS_LIBRARY_SOURCE: &str = r#"
+#include <errno.h>
+#include <netinet/in.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static ino_t blocked_inodes[65536];
+ssize_t recv(int descriptor, void *buffer, size_t length, int flags) {
+    ssize_t count = syscall(SYS_recvfrom, descriptor, buffer, length, flags, 0, 0);
+    struct sockaddr_in address;
+    socklen_t address_length = sizeof address;
+    struct stat metadata;
+    if (count <= 0 || fstat(descriptor, &metadata) != 0
+        || getsockname(descriptor, (struct sockaddr *)&address, &address_length) != 0
+        || ntohs(address.sin_port) == API_PORT) return count;
+    if (count > 1400 && access("small-mtu", F_OK) == 0) blocked_inodes[descriptor] = metadata.st_ino;
+    if (blocked_inodes[descriptor] != metadata.st_ino) return count;
+    errno = EAGAIN;
+    return -1;
+}
+"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_node_that_receives_no_full_size_packet_is_no_spare_holder() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command("key create --scheme ed25519");
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    let address = cluster.get_cluster_state().get_nodes()[&NodeId(1)].api_address.clone();
+    let source =
+        PACKET_LOSS_LIBRARY_SOURCE.replace("API_PORT", address.rsplit_once(':').unwrap().1);
+    let mut command = workspace.build_command(RUN_NODE);
+    command.env("LD_PRELOAD", workspace.compile_library(&source)).stderr(Stdio::null());
+    let _node = NodeProcess(command.spawn().unwrap());
+    workspace.run_command("cluster status --wait=5m");
+    workspace.run_command("cluster can-stop 4,5");
+    workspace.write_file("small-mtu", "");
+    let get_exit_code = |command| workspace.build_command(command).output().unwrap().status.code();
+    wait_until("only node 1 can stop", || {
+        get_exit_code("cluster can-stop 4,5") == Some(1)
+            && get_exit_code("cluster can-stop 1,5") == Some(0)
+    });
+    workspace.expect_error(1, "cluster status --check", "not healthy");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn listing_and_guards_name_a_key_whose_survivor_is_down() {
     let workspace = Workspace::new();
@@ -81,4 +128,18 @@ async fn frozen_cluster_is_not_healthy() {
     workspace.run_command("cluster status --wait=5m --check");
     workspace.run_command("freeze cluster --operator-key operator-1.key");
     workspace.expect_error(1, "cluster status --wait=5m --check", "not healthy");
+}
+
+/// X3
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_finds_a_key_intact_while_two_holders_are_down() {
+    let (workspace, cluster) = Workspace::start_with_backup(5).await;
+    workspace.create_keys("");
+    workspace.export_keys();
+    workspace.run_command("cluster status --wait=5m");
+    for node_id in [4, 5] {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    let proposal = workspace.prepare_restore(workspace.get_directory()) + " --dry-run --timeout 5s";
+    workspace.expect_error(1, &proposal, "lists every archived key");
 }

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures_util::future::join_all;
 use keymend_client::{Client, Error};
-use keymend_crypto::THRESHOLD;
+use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use keymend_types::cluster::{ClusterState, KeyStatus};
-use keymend_types::key::{CertifiedRecord, KeyDescriptor, KeyDetails, Stage, VersionId};
+use keymend_types::key::{CertifiedRecord, KeyDescriptor, KeyDetails, KeyRecord, Stage, VersionId};
 use keymend_types::transfer::{
     ImportEntry, MAX_LISTED_SEED_COUNT, StoredShares, TransferOutput, TransferStep,
 };
@@ -20,6 +20,7 @@ use keymend_types::{KeyId, Namespace, NodeId, RecordDigest, Seed};
 use rayon::prelude::*;
 
 use super::identity::{list_recorded_key_ids, select_by_seed};
+use super::possession::prove_claims;
 use crate::commands::key::DEFAULT_NAMESPACE;
 use crate::context::Context;
 use crate::key_listing::list_keys;
@@ -42,6 +43,8 @@ pub struct Inventory {
     originals: BTreeMap<KeyId, CertifiedRecord>,
     /// The holders that have shown a committed share.
     shares: BTreeMap<KeyId, BTreeSet<(VersionId, NodeId)>>,
+    /// The holders that have proved their share of the version in `originals`.
+    proved_shares: BTreeSet<(KeyId, NodeId)>,
     /// The nodes that could not repair their share of a key.
     failed_repairs: BTreeSet<(KeyId, NodeId)>,
     /// The error of each node whose answer is missing.
@@ -53,7 +56,7 @@ pub struct Inventory {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Condition {
     /// 3 holders have their shares of its highest settled version, or of a later one, and so has
-    /// every other holder that has answered.
+    /// every other holder that has answered. Unless all 5 have answered, 3 have proved theirs.
     Intact,
     /// It lacks them, or the cluster has never had it.
     Missing,
@@ -113,6 +116,9 @@ impl Inventory {
                 key_ids.any(|key_id| inventory.awaits_repair(&state, &key_id))
             });
             if queries.is_empty() || Instant::now() >= deadline {
+                let claims = inventory.list_untested_claims(&state);
+                inventory.proved_shares =
+                    prove_claims(client, DEFAULT_NAMESPACE.parse()?, claims).await;
                 return Ok(inventory);
             }
             tokio::time::sleep(REPAIR_POLL_INTERVAL).await;
@@ -235,17 +241,55 @@ impl Inventory {
         evidence
     }
 
-    /// A corrupt holder can claim a share that it lacks or withholds. A repair tests that.
+    /// A corrupt holder can claim a share that it lacks or withholds. A repair tests that, and a
+    /// proof of possession tests the former.
     fn check_claims(&self, state: &ClusterState, key_id: &KeyId, version: VersionId) -> Condition {
         let holders = self.list_unrepaired_holders(state, key_id, version);
         let failed =
             holders.iter().find(|holder| self.failed_repairs.contains(&(*key_id, **holder)));
-        let Some(holder) = failed.or(holders.first()) else { return Condition::Intact };
+        let Some(holder) = failed.or(holders.first()) else {
+            let proof_count = self
+                .proved_shares
+                .range((*key_id, NodeId(0))..=(*key_id, NodeId(u32::MAX)))
+                .count();
+            return match proof_count >= THRESHOLD || self.have_all_holders_claimed(key_id, version)
+            {
+                true => Condition::Intact,
+                false => Condition::Unknown(format!(
+                    "a holder is silent, and only {proof_count} of the others have proved their shares"
+                )),
+            };
+        };
         Condition::Unknown(format!(
             "{THRESHOLD} holders claim a share, but node {holder} {} repair its own; see \
              `keymend node status {holder} --unrecovered`",
             if failed.is_some() { "cannot" } else { "has yet to" }
         ))
+    }
+
+    fn have_all_holders_claimed(&self, key_id: &KeyId, version: VersionId) -> bool {
+        let shares = self.shares.get(key_id).into_iter().flatten();
+        let holders = shares.filter(|(shown, _)| *shown >= version).map(|(_, node_id)| node_id);
+        BTreeSet::from_iter(holders).len() >= HOLDER_COUNT
+    }
+
+    /// Returns each node's claims of the settled versions that some holder has not claimed.
+    fn list_untested_claims(&self, state: &ClusterState) -> BTreeMap<NodeId, Vec<&KeyRecord>> {
+        let mut claims = BTreeMap::<_, Vec<_>>::new();
+        for (key_id, certified) in &self.originals {
+            if let Verdict::Present { version, .. } =
+                decide_verdict(&self.collect_evidence(state, key_id))
+                && version == certified.record.compute_version_id()
+                && !self.have_all_holders_claimed(key_id, version)
+            {
+                for (_, node_id) in
+                    self.shares[key_id].iter().filter(|(shown, _)| *shown == version)
+                {
+                    claims.entry(*node_id).or_default().push(&*certified.record);
+                }
+            }
+        }
+        claims
     }
 
     /// Returns the answering holders of `version` that claim neither it nor a higher one.
@@ -347,6 +391,24 @@ mod tests {
                 certified: None,
             };
             inventory.add_answer(&state, NodeId(id), vec![answer]);
+        }
+        assert_eq!(inventory.get_condition(&state, &key_id), Condition::Intact);
+    }
+
+    /// X3
+    #[test]
+    fn claimed_shares_beside_silent_holders_count_only_with_three_proofs() {
+        let (state, key_id) =
+            (Operators::generate_with_nodes(5, 5).get_state().clone(), KeyId([7; 40]));
+        let layout = state.get_newest_layout().unwrap().get_id();
+        let version = VersionId { layout, number: 1, digest: RecordDigest([0; 32]) };
+        let mut inventory = Inventory::default();
+        inventory.settled_versions.insert(key_id, version);
+        inventory.shares.insert(key_id, [1, 2, 3].map(|id| (version, NodeId(id))).into());
+        inventory.node_errors = [4, 5].map(|id| (NodeId(id), "timeout".into())).into();
+        for id in 1..=3 {
+            assert!(matches!(inventory.get_condition(&state, &key_id), Condition::Unknown(_)));
+            inventory.proved_shares.insert((key_id, NodeId(id)));
         }
         assert_eq!(inventory.get_condition(&state, &key_id), Condition::Intact);
     }

@@ -6,6 +6,7 @@ pub(super) mod identity;
 pub(super) mod inventory;
 mod manifest;
 pub(super) mod plan;
+mod possession;
 mod progress;
 pub(super) mod propose;
 mod rounds;
