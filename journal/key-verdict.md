@@ -37,13 +37,16 @@ Nothing proves an unresolved key ID, so one corrupt node could make every listin
 **Argument that a partial scan hides no key.** Its sender has heard all peers but one, and has examined each listed key, so it has an entry or a task for every key with 2 other shares.
 A task without a certificate is named, or the scan is refused. A key whose only share is on the unheard peer is covered by `may_overlook_keys`, which a partial scan sets whenever a peer is unheard.
 A page then needs another holder of each key that is neither silent nor so marked, as beside replacements.
-**Cost.** Beside 3 restored holders with blocked repairs, a fourth restored holder that lacks no share now vouches for a silent fifth. That listing failed before. It is the known limit of 4 restores without a sign.
+Beside 3 restored holders with blocked repairs, a fourth restored holder that lacks no share vouches for a silent fifth, and no holder can tell it from the survivor of a lost key.
+Every scan therefore needs a finished round of the catalog. In a cell of 12, the page then names the fifth holder's key. In a cell of 5, the 4 are a majority, which is the catalog's limit:
+that key is omitted, and the listing is incomplete only because of the blocked one.
 
 ## Reads
 
-A restored node confirmed the status of its old record with the shares of the new version. It now forwards the read once 3 holders have a higher settle certificate, and accepts only a higher version, so the loop ends.
-One holder's word was rejected as the trigger, since a corrupt one could fail every read. A certificate in the poll's answer was rejected, because a poll carries no client request, and the record has the chain code.
-**Limit.** If one of the first 3 holders that show the new version has only committed it, the old version is still returned.
+A restored node confirmed the status of its old record with the shares of the new version. It now forwards the read if only a higher version has 3 shares and a holder claims its settle certificate. It accepts only a higher version, so the loop ends.
+It first waits for 3 such claims, all answers or 100 ms, since 2 corrupt holders could otherwise fail every read during a stalled refresh.
+The first version demanded 3 claims. It still returned the old version if one of the 3 holders had missed the certificate, which a model review refused to accept as a limit.
+A certificate in the poll's answer was rejected, because a poll carries no client request, and the record has the chain code.
 
 ## Guards
 

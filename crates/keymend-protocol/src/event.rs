@@ -32,7 +32,7 @@ pub(crate) enum Event {
     RequestUnserved { requester: Requester, request: Box<Request> },
     /// A holder has answered a forwarded read with `key`. Its status is unconfirmed.
     KeyFound { requester: Requester, request: Box<Request>, key: KeyDetails },
-    /// A read has found `version`, but 3 holders have a higher settled one.
+    /// A read has found `version`, but only a higher one has 3 shares, and a holder says that it has settled.
     KeyOutdated { requester: Requester, request: Box<Request>, version: crate::key::VersionId },
     /// The settle certificate of a version that the node held has become durable.
     VersionSettled(Arc<KeyRecord>),

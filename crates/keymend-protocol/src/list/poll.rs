@@ -102,6 +102,12 @@ impl PolledKey {
         self.evidence.holders.insert(sender, answer);
     }
 
+    /// Returns whether only a higher version has 3 shares, and a holder says that such a one has settled.
+    fn may_be_outdated(&self) -> bool {
+        self.evidence.holders.values().any(|holder| holder.floor > Some(self.version))
+            && matches!(decide_verdict(&self.evidence), Verdict::Present { version, .. } if version > self.version)
+    }
+
     /// A removed holder cannot answer, and has lost its share. The placements are the present ones.
     fn is_lost(&self, cluster: &ClusterState) -> bool {
         let seed = self.certified.record.key_id.get_seed();
@@ -287,23 +293,35 @@ impl Polls {
             let key = poll.undecided.get_mut(&key_id).filter(|key| key.holders.contains(&sender));
             let Some(key) = key else { continue };
             key.add_holding(context, sender, holding);
-            if key.evidence.is_superseded(key.version)
-                && let Some(request) = poll.read.take()
-            {
-                let (requester, version) = (poll.requester, key.version);
-                context.cancel_timer(poll.timer);
-                self.0.remove(&poll_id);
-                return context.emit_event(Event::KeyOutdated { requester, request, version });
-            }
             if matches!(decide_verdict(&key.evidence), Verdict::Present { is_confirmed: true, .. })
+                && !(poll.read.is_some() && key.may_be_outdated())
             {
                 poll.undecided.remove(&key_id);
             }
         }
+        let is_decided = |key: &PolledKey| key.evidence.is_superseded(key.version);
+        if poll.awaited.is_empty() || poll.undecided.values().all(is_decided) {
+            self.forward_outdated_read(context, poll_id);
+        }
         self.finish_if_decided(context, poll_id);
     }
 
+    /// The caller has waited for 3 higher certificates, all answers or [`REPEAT_INTERVAL`]. So 2 corrupt
+    /// holders cannot outvote the 3 that show the version of the read.
+    fn forward_outdated_read(&mut self, context: &mut Context, poll_id: u64) {
+        if let Some(poll) = self.0.get_mut(&poll_id)
+            && let Some(key) = poll.undecided.values().next()
+            && let Some(request) = poll.read.take_if(|_| key.may_be_outdated())
+        {
+            let (requester, version) = (poll.requester, key.version);
+            context.cancel_timer(poll.timer);
+            self.0.remove(&poll_id);
+            context.emit_event(Event::KeyOutdated { requester, request, version });
+        }
+    }
+
     pub(crate) fn repeat_requests(&mut self, context: &mut Context, poll_id: u64) {
+        self.forward_outdated_read(context, poll_id);
         self.finish_if_decided(context, poll_id);
         if let Some(poll) = self.0.get_mut(&poll_id) {
             poll.timer = context.start_timer(REPEAT_INTERVAL, Timer::Poll(poll_id));

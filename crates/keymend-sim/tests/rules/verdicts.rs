@@ -1,10 +1,12 @@
 //! S7: a key without a verdict is named in a listing, and a read returns no superseded version.
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::{ErrorCode, KeyPage, Operation, Response};
+use keymend_protocol::api::{ErrorCode, KeyPage, NodeState, Operation, Request, Response};
 use keymend_protocol::key::EffectiveStatus::{self, Enabled, Undetermined};
+use keymend_protocol::key::Stage;
 use keymend_protocol::list::ListMessage;
 use keymend_protocol::message::Message;
+use keymend_protocol::settle::Step;
 use keymend_protocol::transfer::{ShareStatement, TransferOutput, TransferStep};
 use keymend_protocol::{KeyId, Namespace, NodeId};
 use keymend_sim::{Cluster, Verdict};
@@ -138,6 +140,60 @@ fn read_at_a_restored_node_returns_no_outdated_version() {
     }
 }
 
+/// V2: the refresh is confirmed, but one of its 3 certificates is on a node that is down.
+#[test]
+fn read_at_a_restored_node_returns_a_version_that_one_helper_has_only_committed() {
+    let (mut cluster, key, key_id, [restored, lagging, silent, coordinator, _]) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    let backup = cluster.snapshot_disk(restored);
+    drop_messages(&mut cluster, move |_, recipient, message| match get_step(message) {
+        Some(Step::Store(certificate)) => {
+            certificate.get_stage() == Stage::Settled && recipient == lagging
+        }
+        _ => matches!(message, Message::Reconcile(_)) || is_repair_response(message),
+    });
+    let refreshed = cluster.refresh_key(coordinator, key_id).unwrap();
+    cluster.restore_disk(restored, &backup);
+    cluster.wait_until("the node serves", |cluster| {
+        cluster.get_node(restored).get_state() == NodeState::Serving
+    });
+    cluster.crash_node(silent);
+    assert_eq!(list_versions(&cluster, lagging, key_id).len(), 2);
+    assert_eq!(cluster.get_key(restored, key_id).unwrap().record, refreshed.record);
+}
+
+/// R8: 3 restored holders lack the first key, and the fourth only the second, like the other 3.
+#[test]
+fn restored_holder_without_a_missing_share_completes_no_listing() {
+    for node_count in [5, 12] {
+        let mut cluster = Cluster::with_node_count(node_count);
+        let layout = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
+        let first_request = cluster.create_key_request(Scheme::Ed25519);
+        let holders = layout.select_holders(first_request.derive_seed());
+        let has_same_holders = |request: &Request| {
+            layout.select_holders(request.derive_seed()).iter().all(|id| holders.contains(id))
+        };
+        let second_request = (0..100_000)
+            .map(|_| cluster.create_key_request(Scheme::Ed25519))
+            .find(has_same_holders);
+        let [outdated @ .., fourth, _] = holders;
+        let mut backups =
+            outdated.map(|node_id| (node_id, cluster.snapshot_disk(node_id))).to_vec();
+        cluster.execute_request(fourth, first_request).unwrap();
+        cluster.run_for(5 * SECOND);
+        backups.push((fourth, cluster.snapshot_disk(fourth)));
+        cluster.execute_request(fourth, second_request.unwrap()).unwrap();
+        cluster.run_for(5 * SECOND);
+        holders.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+        backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+        cluster.run_for(20 * SECOND);
+        let page = read_page(&mut cluster, fourth, None);
+        assert_eq!(list_statuses(&page), [Undetermined], "node_count {node_count}");
+        // Among 5 nodes, the restored ones are a majority, and deny the second key's row.
+        assert_eq!(page.unresolved_key_ids.len(), usize::from(node_count == 12));
+    }
+}
+
 /// L4: the node counts its obsolete shares, although their keys have moved.
 #[test]
 fn blocker_names_the_remedy_for_a_drained_node_that_cannot_erase() {
@@ -193,4 +249,20 @@ fn share_proof_holds_only_for_its_holder_challenge_and_versions() {
         cluster.execute_transfer_step(holder, step).unwrap_err().code,
         ErrorCode::Unavailable
     );
+}
+
+mod known_issues {
+    use super::*;
+
+    /// R10: the node cannot tell itself from the last survivor, whose counts must raise an alert.
+    #[test]
+    #[should_panic(expected = "known issue: the metrics count an isolated node's keys twice")]
+    fn counts_of_all_nodes_add_up_beside_an_isolated_one() {
+        let (mut cluster, _, _, [isolated, ..]) = start_with_key(5);
+        cluster.partition_nodes(&[isolated]);
+        cluster.run_for(10 * SECOND);
+        let statuses = cluster.list_nodes().into_iter().map(|id| cluster.get_node(id).get_status());
+        let key_count: usize = statuses.flat_map(|status| status.keys.by_holder_count).sum();
+        assert!(key_count == 1, "known issue: the metrics count an isolated node's keys twice");
+    }
 }
