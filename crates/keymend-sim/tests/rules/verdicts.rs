@@ -187,10 +187,15 @@ fn restored_holder_without_a_missing_share_completes_no_listing() {
         holders.into_iter().for_each(|node_id| cluster.crash_node(node_id));
         backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
         cluster.run_for(20 * SECOND);
-        let page = read_page(&mut cluster, fourth, None);
-        assert_eq!(list_statuses(&page), [Undetermined], "node_count {node_count}");
+        let cursor = Default::default();
+        let request =
+            cluster.create_request(Operation::ListKeys { namespace: None, cursor, limit: 100 });
         // Among 5 nodes, the restored ones are a majority, and deny the second key's row.
-        assert_eq!(page.unresolved_key_ids.len(), usize::from(node_count == 12));
+        match (node_count, cluster.execute_request(fourth, request)) {
+            (5, Ok(Response::KeyPage(page))) => assert_eq!(list_statuses(&page), [Undetermined]),
+            (12, Err(error)) => assert_eq!(error.code, ErrorCode::Unavailable),
+            outcome => panic!("{outcome:?}"),
+        }
     }
 }
 

@@ -1,8 +1,9 @@
 //! Listings and guards beside keys without a verdict, and beside an isolated node (S7, R10).
 
+use std::fs;
 use std::process::Stdio;
 
-use keymend_protocol::NodeId;
+use keymend_protocol::{KeyId, NodeId};
 use serde_json::json;
 
 use crate::process::{NodeProcess, RUN_NODE};
@@ -142,4 +143,73 @@ async fn restore_finds_a_key_intact_while_two_holders_are_down() {
     }
     let proposal = workspace.prepare_restore(workspace.get_directory()) + " --dry-run --timeout 5s";
     workspace.expect_error(1, &proposal, "lists every archived key");
+}
+
+fn build_approval(workspace: &Workspace, node_id: NodeId) -> String {
+    let public_key = workspace.run_command("client keygen host.key");
+    format!("node approve {node_id} --public-key {public_key} --skip-host-check --dry-run")
+}
+
+/// T8, R10: only the catalogs of the other nodes and the silent holder know the key.
+#[tokio::test(flavor = "multi_thread")]
+async fn guards_and_listing_name_a_key_whose_answering_holders_are_restored() {
+    let (workspace, cluster) = Workspace::start_with_backup(12).await;
+    let get_path = |node_id, name: &str| workspace.get_path(&format!("node-{node_id}/{name}"));
+    for node_id in cluster.get_node_ids() {
+        fs::copy(get_path(node_id, "data/shares"), get_path(node_id, "backup")).unwrap();
+    }
+    let key_id = workspace.create_keys("").remove(0);
+    let parsed_id: KeyId = key_id.parse().unwrap();
+    let has_row = |node_id: &NodeId| {
+        let content = fs::read(get_path(*node_id, "data/catalog")).unwrap();
+        content.windows(parsed_id.0.len()).any(|bytes| bytes == parsed_id.0)
+    };
+    wait_until("every catalog has the row", || cluster.get_node_ids().iter().all(has_row));
+    let state = cluster.get_cluster_state();
+    let holders = state.get_newest_layout().unwrap().select_holders(parsed_id.get_seed());
+    for node_id in holders {
+        cluster.kill_node(node_id).await.unwrap();
+    }
+    let [restored @ .., silent] = holders;
+    let restore_node = async |node_id| {
+        fs::copy(get_path(node_id, "backup"), get_path(node_id, "data/shares")).unwrap();
+        cluster.restart_node(node_id).await.unwrap();
+    };
+    let wait_for_key_id = |command: &str, exit_code| {
+        wait_until(&format!("`{command}` names the key"), || {
+            let output = workspace.build_command(command).output().unwrap();
+            let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            output.status.code() == Some(exit_code) && text.contains(&key_id)
+        })
+    };
+    for node_id in restored {
+        restore_node(node_id).await;
+    }
+    wait_for_key_id(&format!("cluster can-stop {silent} --json"), 1);
+    wait_for_key_id(&build_approval(&workspace, silent), 1);
+    workspace.run_with_code(3, "key list --timeout 3s");
+    restore_node(silent).await;
+    wait_for_key_id("key list", 4);
+    let (report, _) = workspace.run_with_code(4, "backup export --archive archive --json");
+    assert!(report.contains(&key_id), "{report}");
+}
+
+/// T8: some key is always between its stages, and two nodes are down.
+#[tokio::test(flavor = "multi_thread")]
+async fn replacement_is_not_refused_during_creations() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(12).await;
+    let mut command = workspace.build_command("key create --scheme ed25519 --count 1000000");
+    let output = fs::File::create(workspace.get_path("key-ids")).unwrap();
+    let _creations = NodeProcess(command.stdout(output).stderr(Stdio::null()).spawn().unwrap());
+    let count_keys = || workspace.read_file("key-ids").lines().count();
+    wait_until("keys are being created", || count_keys() > 0);
+    for node_id in [4, 5] {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    let (approval, expected_count) = (build_approval(&workspace, NodeId(5)), count_keys() + 2000);
+    wait_until("the creations have continued", || {
+        workspace.run_command(&approval);
+        count_keys() >= expected_count
+    });
 }
