@@ -84,6 +84,34 @@ Certified siblings are both applied under the merge's tie rules, an alarm is rai
 the other's changes become omitted changes on all nodes. No node stops signing, helping or voting. Two different rotations still split the
 cluster, as before; that now needs a fork too.
 
+### State that grows by appending
+
+The state digest hashes the heads and the uncommitted changes. Peers and SDKs name entries at doubling distances, and get what follows the newest known one.
+Each write appends only new changes and the vote. The figures are in `docs/scaling.md`.
+
+| Option | Result |
+|---|---|
+| The node sends a complete list once the appends equal the state | Built first. That list took 189 ms on the event loop with 100,000 changes. The storage thread now compacts its own list |
+| Clone the state for HTTP requests after each change | 359 ms. Two copies that merge the new changes take 0.3 ms |
+| Verify a peer's changes in a job | Not built: one entry takes under 1 ms among 5 nodes. A node that catches up on thousands is still silent meanwhile |
+| Authenticate the stored state with the sealing key, and skip its signatures at a start | Not built. A start with 100,000 changes takes 17 s for the stored state alone |
+
+### The start of a cell
+
+`start_quorum = "cluster"` also requires a majority of the voters, which shares a node with every commit quorum. It is off because one
+cell of two could then never restart alone, and a default must not turn an outage of other cells into one's own.
+
+## What the model and the simulation found
+
+| Finding | Fix |
+|---|---|
+| Wrong guess: letting a voter prepare two entries in one round forks the log. It does not in 2.7 million states of 4 voters and 3 rounds, because the commit rule checks the vote again | The weakening was replaced by one that accepts lower rounds |
+| A lock with an omitted freeze blocked every later commit: the next submitter removed the submission signature that the voters needed | A lock's changes keep their signatures |
+| A restored node deferred a replacement, handled its peer's messages anyway, and blamed that peer for an unknown incarnation | A link with a deferred replacement is not merged. That also made a separate retry unnecessary |
+| "No retired layout certifies an entry" refused an honest entry, since the newest layout is active even if it is retired | An ancestor must also have a later layout |
+| A restored node whose 3 peers were all replaced without a commit never serves | By design: it needs the cluster file |
+| The optional field `log` made import plans unreadable, which embedded the cluster file in a binary encoding | Plans have their own type |
+
 ## Where this departs from the first design
 
 | First design | Built | Why |
@@ -99,7 +127,7 @@ cluster, as before; that now needs a fork too.
 
 ## What stays open
 
-- Among 5 or 6 nodes `2Q - n` is 1 or 2, so one corrupt or restored voter and two concurrent submitters can fork the log. No quorum
+- Among 5 nodes, or 7 in 3 zones, `2Q - n` is 1, so one corrupt or restored voter and two concurrent submitters can fork the log. No quorum
   avoids that while 2 of 5 may be down. The result is the former merge.
 - A restriction that only nodes outside the rotation's quorum have stays on those nodes. It has the same bytes as a forgery by the retired keys.
   Its own command has failed, because it could not commit.

@@ -2,7 +2,7 @@
 
 use keymend_crypto::Scheme;
 use keymend_crypto::identity::{PublicKey, SigningKey};
-use keymend_protocol::api::{ErrorCode, NodeState};
+use keymend_protocol::api::{ErrorCode, KeyPresence, NodeState};
 use keymend_protocol::cluster::{
     ChangeCursor, ChangeError, CommitError, CommitStep, Grant, KeyStatus, KeyStatusRecord,
     LogEntry, Permission, Record, SignedChange, VotePhase, VoteRefusal, VoteRequest, VoteResponse,
@@ -10,7 +10,7 @@ use keymend_protocol::cluster::{
 use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
-use keymend_protocol::{Alarm, NodeId};
+use keymend_protocol::{Alarm, KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Submitter};
 
 use crate::omission_spread::sign_freezes;
@@ -522,20 +522,22 @@ fn forced_layout_on_a_minority_stops_no_signing_and_no_start() {
     let (mut cluster, key) = start_nodes(6);
     let state = cluster.get_cluster_state();
     let drain = cluster.approve_records(vec![state.propose_layout(&[], &[NodeId(6)]).unwrap()]);
+    let unknown = KeyId([7; 40]);
+    let holder = cluster.get_holders(unknown)[4];
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_node(holder).get_key_presence(&unknown), KeyPresence::Absent);
     cluster.with_node(NodeId(1), |node| node.force_changes(std::slice::from_ref(&drain)));
+    cluster.run_for(5 * SECOND);
+    // S7: that layout can have a key that the others have never seen.
+    assert_eq!(cluster.get_node(holder).get_key_presence(&unknown), KeyPresence::Unknown);
     list_ids(2..=3).into_iter().for_each(|node_id| cluster.crash_node(node_id));
     cluster.restart_node(NodeId(4));
     cluster.run_for(10 * SECOND);
     assert_eq!(list_nodes_with(&cluster, &drain), [NodeId(1)]);
     cluster.sign_with_key(NodeId(4), &key).unwrap();
-    // S7: that layout can have a key that the others have never seen.
-    let unknown = keymend_protocol::KeyId([7; 40]);
-    let holder = *cluster.get_holders(unknown).iter().find(|id| id.0 > 3).unwrap();
-    let presence = cluster.get_node(holder).get_key_presence(&unknown);
-    assert_eq!(presence, keymend_protocol::api::KeyPresence::Unknown);
 }
 
-/// T11: formerly a majority of the new layout sufficed.
+/// T11: those nodes are a majority of the new layout.
 #[test]
 fn isolated_minority_cannot_drain_the_other_nodes() {
     let (mut cluster, _) = start_nodes(12);
