@@ -83,7 +83,7 @@ fn two_clocks_confirm_no_time_for_the_other_recipients() {
     assert_eq!(count_participants_at_offset(HOUR_MS, 2), 2);
 }
 
-/// The drained holder and one recipient have wrong clocks. Each coordinates some of the moves.
+/// The drained holder and one recipient have wrong clocks.
 #[test]
 fn wrong_clocks_neither_block_nor_date_a_move() {
     for skew_ms in [-HOUR_MS, HOUR_MS] {
@@ -104,6 +104,15 @@ fn wrong_clocks_neither_block_nor_date_a_move() {
             assert!((started_at_ms - 100..=cluster.get_unix_ms()).contains(&number), "{number}");
         }
     }
+}
+
+#[test]
+fn coordinator_with_a_wrong_clock_dates_a_refresh_by_its_peers() {
+    let (mut cluster, _, key_id, [coordinator, ..]) = start_with_key(5);
+    cluster.set_clock_skew(coordinator, -60_000);
+    cluster.run_for(3 * SECOND);
+    let number = cluster.refresh_key(coordinator, key_id).unwrap().record.number;
+    assert!(number.abs_diff(cluster.get_unix_ms()) < 1000, "{number}");
 }
 
 /// P5

@@ -301,6 +301,26 @@ fn version_of_a_superseded_layout_never_settles() {
     assert!(matches!(answers.borrow()[..], [Step::Refused(_)]), "{answers:?}");
 }
 
+/// V3: the holders that know the stranded move also hold it, and could deal from it.
+#[test]
+fn holders_of_a_stranded_version_supersede_it_from_the_settled_one() {
+    let (mut cluster, _, key_id, old_holders) = start_with_key(5);
+    let (added, drained) = (cluster.add_node(), old_holders[4]);
+    drop_messages(&mut cluster, |_, _, message| is_confirmation(message));
+    cluster.change_layout(&[added], &[drained]);
+    cluster.wait_until("the move is committed", |cluster| {
+        list_versions(cluster, added, key_id) == [(2, Committed)]
+    });
+    cluster.change_layout(&[drained], &[added]);
+    cluster.retire_old_layouts();
+    drop_messages(&mut cluster, move |sender, _, message| {
+        sender == drained && matches!(message, Message::Deal(DealMessage::Start(_)))
+    });
+    cluster.wait_until("the key has converged", |cluster| {
+        crate::mixed_backups::has_converged(cluster, key_id)
+    });
+}
+
 /// V3: the holders of the committed move were unreachable when its layout was retired.
 #[test]
 fn unsettled_version_in_a_retired_layout_is_superseded_from_the_settled_one() {

@@ -348,6 +348,30 @@ fn refresh_that_cannot_settle_does_not_bar_its_supersession() {
     });
 }
 
+/// V3: the holders' inventories agree, so only the timeout of the committed version causes a query.
+#[test]
+fn repeated_dealings_do_not_hide_a_stalled_version() {
+    let mut fixture = CorruptHolder::start();
+    let (refresh, corrupt, honest) =
+        (fixture.deal_withheld_versions(2), fixture.corrupt, fixture.honest);
+    let has_queried = Rc::new(std::cell::Cell::new(false));
+    let flag = has_queried.clone();
+    fixture.set_hook(move |sender, _, message| match message {
+        Message::Reconcile(ReconcileMessage::Query { .. }) if sender != corrupt => {
+            flag.set(true);
+            Verdict::Drop
+        }
+        Message::Settle(_) | Message::Reconcile(_) => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    fixture.send_certificate(corrupt, &honest, &refresh);
+    for _ in 0..6 {
+        fixture.deal_version(Some(refresh.clone()), Reason::Supersede).unwrap();
+        fixture.cluster.run_for(SECOND);
+    }
+    assert!(has_queried.get());
+}
+
 #[test]
 fn holder_that_exhausts_the_version_limit_can_be_drained() {
     let mut fixture = CorruptHolder::start();

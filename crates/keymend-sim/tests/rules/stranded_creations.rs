@@ -272,9 +272,8 @@ fn dealers_that_lack_an_intermediate_layout_yield_one_key() {
     assert_eq!(third.record.key_id, first.record.key_id);
 }
 
-/// The recipients have accepted the plan of the move before the retirement.
-#[test]
-fn move_that_a_retirement_overtakes_yields_no_second_key() {
+/// The recipients have accepted the plan of the move before the retirement. Its sub-shares are held.
+fn overtake_move_by_retirement() -> (Cluster, Request, KeyId) {
     let mut cluster = start_two_cells(0);
     let (request, holders) = create_request(&mut cluster);
     let key_id = strand_creation(&mut cluster, &request, holders[0], &holders[3..]);
@@ -286,6 +285,23 @@ fn move_that_a_retirement_overtakes_yields_no_second_key() {
     cluster.wait_until("3 dealers have dealt", |cluster| cluster.count_held_frames() >= 15);
     cluster.run_for(SECOND / 10);
     cluster.retire_old_layouts();
+    (cluster, request, key_id)
+}
+
+#[test]
+fn move_that_a_retirement_overtakes_is_not_prepared() {
+    let (mut cluster, _, key_id) = overtake_move_by_retirement();
+    cluster.run_for(SECOND / 10);
+    cluster.release_held_frames();
+    let holders = cluster.get_holders(key_id);
+    assert!(!cluster.run_until(5 * SECOND, |cluster| {
+        holders.iter().any(|holder| cluster.get_stored_entry(*holder, key_id).is_some())
+    }));
+}
+
+#[test]
+fn move_that_a_retirement_overtakes_yields_no_second_key() {
+    let (mut cluster, request, key_id) = overtake_move_by_retirement();
     let key = cluster.execute_key_request(cluster.get_holders(key_id)[0], request).unwrap();
     cluster.release_held_frames();
     cluster.run_for(30 * SECOND);
@@ -310,6 +326,27 @@ fn late_cancellation_of_a_destruction_does_not_free_the_seed() {
     assert!(error.message.contains(&key_id.to_string()), "{error}");
     assert_eq!(error.code, ErrorCode::CreationConflict);
     assert!(list_settled_keys(&cluster).is_empty());
+}
+
+/// The coordinator ignores the status, and no node has an entry or a row of its key.
+#[test]
+fn holders_refuse_the_seed_of_a_key_with_any_status() {
+    let mut cluster = Cluster::with_node_count(5);
+    let (request, holders) = create_request(&mut cluster);
+    let key_id = KeyId::new(request.derive_seed(), [1; 24]);
+    cluster.set_key_status(key_id, KeyStatus::Disabled);
+    cluster.set_key_status(key_id, KeyStatus::Enabled);
+    cluster.run_for(SECOND);
+    let answers = record_messages(&mut cluster, |_, _, message| match message {
+        Message::Deal(message) => Some(matches!(message, DealMessage::Refused(..))),
+        _ => None,
+    });
+    let plan = crate::seed_reuse::create_plan(&cluster, &request, 0);
+    for holder in &holders[1..] {
+        assert!(cluster.inject_message(holders[0], *holder, DealMessage::Start(plan.clone())));
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(*answers.borrow(), [true; 4]);
 }
 
 /// T6: the rotation omits both the schedule and the destruction.

@@ -113,6 +113,57 @@ fn holder_does_not_confirm_an_acknowledgement_of_its_previous_boot() {
     assert!(!is_confirmed(&mut cluster));
 }
 
+/// V3: no holder has restarted.
+#[test]
+fn prepared_resharing_stays_while_a_holder_is_silent() {
+    let (mut cluster, _, key_id, [coordinator, holder, ..]) = start_with_key(5);
+    drop_messages(&mut cluster, |_, _, message| {
+        is_store_of(message, Committed) || matches!(message, Message::Reconcile(_))
+    });
+    start_refresh(&mut cluster, coordinator, key_id);
+    cluster.crash_node(coordinator);
+    cluster.clear_frame_hook();
+    cluster.run_for(100 * SECOND);
+    assert_eq!(list_versions(&cluster, holder, key_id), [(1, Settled), (2, Prepared)]);
+}
+
+/// V2: an entry node would blame a holder that returned the key.
+#[test]
+fn holder_returns_no_unsettled_key_to_an_entry_node() {
+    let mut cluster = Cluster::with_node_count(6);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(get_step(message), Some(Step::Confirm(_)))
+    });
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    let holders = cluster.get_holders(KeyId::new(request.derive_seed(), [0; 24]));
+    cluster.send_request(holders[0], request);
+    cluster.run_for(SECOND / 2);
+    let key_id = *cluster.get_disk(holders[0]).entries.keys().next().unwrap();
+    assert_eq!(list_versions(&cluster, holders[1], key_id), [(1, Committed)]);
+    let entry_node = find_outsider(&cluster, &holders);
+    cluster.get_key(entry_node, key_id).unwrap_err();
+    assert_eq!(cluster.list_alarms(entry_node).len(), 0);
+}
+
+/// V1: the holder has confirmed the version, so only the signatures refute the certificate.
+#[test]
+fn holder_refuses_a_forged_settle_certificate_of_a_confirmed_version() {
+    let (mut cluster, _, key_id, [coordinator, holder, ..]) = start_with_key(5);
+    cluster.set_frame_hook(|_, _, frame| match &mut frame.message {
+        Message::Settle(SettleMessage { step: Step::Store(certificate), .. })
+            if certificate.get_stage() == Settled =>
+        {
+            std::sync::Arc::make_mut(certificate).endorsements[0].signature.0[40] ^= 1;
+            Verdict::Deliver
+        }
+        Message::Reconcile(_) => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    start_refresh(&mut cluster, coordinator, key_id);
+    assert_eq!(list_versions(&cluster, coordinator, key_id), [(2, Settled)]);
+    assert_eq!(list_versions(&cluster, holder, key_id), [(1, Settled), (2, Committed)]);
+}
+
 /// V1
 #[test]
 fn holder_refuses_a_forged_settle_certificate() {
