@@ -88,13 +88,14 @@ class Custodian:
         )
 
     @contextlib.contextmanager
-    def start_gateway(self, *options):
+    def start_gateway(self, *options, **variables):
         """Yield the gateway's URL and its token."""
         token, path = secrets.token_hex(20), self.directory / "gateway.token"
         path.write_text(f"{token}\n")
         command = [BINARY, "gateway", "--json", "--listen=127.0.0.1:0", f"--timeout={TIMEOUT_S}"]
         command += ["--token-file", path, *options]
-        with start_program(*command, environment=self.cluster.get_environment()) as process:
+        environment = self.cluster.get_environment() | variables
+        with start_program(*command, environment=environment) as process:
             yield json.loads(process.stdout.readline())["endpoint_url"], token
 
 

@@ -5,14 +5,18 @@ import json
 import os
 import re
 import socket
+import ssl
 import subprocess
 import textwrap
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import chains
 import pytest
 import requests
+import rlp
 from chains import ETHER, Coin, Solana, build_ethereum_transaction, build_psbt, verify_inputs
 from custodian import expect_denial, format_rule
 from embit import ec, script
@@ -67,6 +71,13 @@ def test_command_signs_each_ethereum_format(sign_text, keys, token):
             )
             == address
         )
+    fields = [1, 0, 1, 1, 100_000, bytes.fromhex(RECIPIENT[2:]), 0, b"", []]
+    for unsigned in (
+        b"\3" + rlp.encode([*fields, 1, [b"\1" * 32]]),
+        b"\4" + rlp.encode([*fields, [[1, fields[5], 0, 0, 1, 1]]]),
+    ):
+        signed = sign_text(keys[0], "--ethereum-transaction", unsigned.hex(), *options)
+        assert Account.recover_transaction(signed) == address
     permit = chains.build_permit(token, address, RECIPIENT, 1)
     permit["message"]["deadline"] = 5
     for option, text, message in [
@@ -162,6 +173,7 @@ def test_malformed_transactions_name_the_field(custodian, keys, token):
         ("gasPrice", *change_transaction(gasPrice=1)),
         ("gas 18446744073709551616 is too large", *change_transaction(gas=hex(2**64))),
         (f"from is {RECIPIENT}", *change_transaction(**{"from": RECIPIENT})),
+        ("duplicate field `value`", keys[0], "--ethereum-transaction", '{"value": 1, "value": 2}'),
         ("it is signed", keys[0], "--ethereum-transaction", signed.raw_transaction.hex()),
         ("chainId is missing", keys[0], "--ethereum-transaction", "c6800101808080"),
         ("needs ecdsa-secp256k1", keys[1], *change_transaction()[1:]),
@@ -385,6 +397,40 @@ def test_gateway_assigns_nonces_and_returns_what_people_must_approve(custodian, 
         assert call_method("anvil_setBalance", sender, "0x0")["error"]["code"] == -32601
         # The node's own accounts are not reachable.
         assert call_method("eth_sign", chain.eth.accounts[0], "0x")["error"]["code"] == -32602
+
+
+def test_gateway_verifies_the_certificate_of_its_ethereum_node(custodian, tmp_path):
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            body = json.dumps({"result": self.path}).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    for name in "node", "other":
+        command = f"openssl req -x509 -newkey ed25519 -nodes -keyout {name}.key -out {name}.pem"
+        command += f" -subj /CN={name}"
+        command += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+        subprocess.run(command.split(), cwd=tmp_path, check=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "node.pem", tmp_path / "node.key")
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+
+        def call_node(trusted_name):
+            option = f"--ethereum-rpc=https://127.0.0.1:{server.server_port}/api-key"
+            roots = tmp_path / f"{trusted_name}.pem"
+            with custodian.start_gateway(option, SSL_CERT_FILE=roots) as (url, token):
+                body = {"id": 1, "method": "eth_chainId"}
+                return requests.post(f"{url}/ethereum", json=body, auth=("", token)).json()
+
+        assert call_node("node")["result"] == "/api-key"
+        message = call_node("other")["error"]["message"]
+        assert ("certificate" in message, "api-key" in message) == (True, False), message
+        server.shutdown()
 
 
 def test_documented_commands_protect_a_wallet(tmp_path):

@@ -6,7 +6,7 @@ use alloy_primitives::Address;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use keymend_api::parse_hex;
+use keymend_api::{decode_json, parse_hex};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::Value;
@@ -85,7 +85,9 @@ impl Transaction {
         let read_json = || serde_json::from_str(read_text()?).map_err(|e| reject_field(format, e));
         Ok(match format {
             TransactionFormat::EthereumTransaction if read_text()?.starts_with('{') => {
-                EthereumRequest::from_json(read_json()?)?.build_transaction()?
+                // Unlike a `Value`, the request refuses a repeated field.
+                let request = decode_json::<EthereumRequest>(content);
+                request.map_err(|error| reject_field(format, error))?.build_transaction()?
             }
             TransactionFormat::EthereumTransaction => {
                 Self::Ethereum { unsigned: decode_hex(&read_digits()?)?, from: None }
