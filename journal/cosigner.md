@@ -42,3 +42,21 @@ Its EIP-712 code ignores unknown domain fields and a declared `EIP712Domain`, an
 - **Asking only M of N co-signers.** A denial would then not stop a transaction until the policy is set, and N ledgers allow more than one limit.
 - **The KMS secret as the token.** An upgrade would have given its holders Taproot keys.
 
+## Measurements
+
+`benches/cosigning.rs` in the dev profile, on 3 cores of a shared machine; 3 rounds each. No release build and no idle machine was measured.
+
+| Requests/s | Ledger | Load average | Co-signature p50 | Added to a signature's p50 | CPU per request |
+|---|---|---|---|---|---|
+| 4,000, before prepared keys | Disk | 236 to 330 | 33 to 2,677 ms | Not meaningful | 0.24 to 0.26 ms |
+| 4,000 | Disk | 158 | 19 to 43 ms | 14 to 42 ms | 0.20 to 0.21 ms |
+| 4,000 | Disk | 94 | 17 to 25 ms | 14 to 25 ms | 0.24 to 0.26 ms |
+| 4,000 | Disk | 80 | 6.9 to 7.5 ms | 6.1 to 9.4 ms | 0.23 to 0.24 ms |
+| 4,000 | tmpfs | 78 | 3.1 to 5.8 ms | 3.2 to 5.3 ms | 0.20 to 0.23 ms |
+| 1,000 | Disk | 81 | 4.0 to 4.8 ms | 3.6 to 4.9 ms | 0.39 to 0.41 ms |
+
+Latency follows the machine's load: in the fourth row, each worker thread ran 18% of the time and waited for a core 31%. The gain of prepared keys is
+within the noise. The ledger's thread takes 40% of a core, and a commit is its fixed cost, so CPU per request falls as the rate rises. If an idle
+machine misses the goal, first move SQLite's checkpoints off that thread and delete old rows once per second instead of in each commit.
+
+With `synchronous = NORMAL`, the power-loss test signs 200 ether against a limit of 150.
