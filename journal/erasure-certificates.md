@@ -36,6 +36,17 @@ Rule 4 is in the keyring, so inventories, listings, moves, holder counts and gua
 - A key that 0.2.0-alpha.3 erased gets its certificate once all its holders run the new release together. Until then, a restored share of it beside a dead holder looks like a lost key.
 - A holder keeps about 350 bytes for each destroyed key for good. The cluster state has a record of each anyway.
 
+## Measured
+
+Twelve real nodes destroy 100 keys, and lose 2 disks 0 to 3 s later. With 0.2.0-alpha.3, `node approve` then called 6 to 24 keys lost in 5 of 9 runs. With certificates, it needed no option in 17 of 17.
+In the simulator, a node that is restored from before 300 destructions, beside a dead holder, adds less than 10% to a peer's idle traffic.
+
+## What failed
+
+- The first version asked its holders about every key whose cancellation arrived, also after its own erasure. A repeated creation then got a retryable error for a moment, instead of its final one.
+- With the new step of all clocks, one of 10,000 seeds lost a key without any destruction. A rotation had omitted all layouts of a restored node, which then reported a key with a prepared share as `recovered`
+  without hearing any holder (`prepared_share_in_an_omitted_layout_is_not_recovered`).
+
 ## Options
 
 | Option | Result |

@@ -30,7 +30,7 @@ They replace the stored settlement time, its two fields in each view, the dealer
 ## Limits
 
 - A number never falls. If the clocks of 3 recipients are ahead during a dealing, the key's later numbers are consecutive until that time has passed.
-  A restore of all holders to before that dealing can then put a refresh below it (`refresh_with_a_wrong_time_outlasts_settled_backups`).
+  A restore of all holders to before that dealing can then put a refresh below it, unless the cell still has the [catalog](key-catalog.md) row (`refresh_with_a_wrong_time_outlasts_settled_backups`).
 - The refreshes of earlier releases have small numbers, and lose the protection of the stored time. One more refresh ends that.
 - After the adoption of a lifted layout, a refresh in the earlier layout needs one surviving holder. The renewal needed none, but dealt every moved key again.
 - A dealing fails if its plan is in transit for 30 s, or if the coordinator's cell and 3 recipients disagree by that much. Its timeout is at most 20 s anyway.

@@ -260,7 +260,7 @@ def test_gateway_without_read_does_not_start(cluster):
     result = subprocess.run(
         command, env=cluster.get_environment(), capture_output=True, text=True, timeout=30
     )
-    assert result.returncode == 1
+    assert result.returncode == 2
     assert "the permission read" in result.stderr
 
 
