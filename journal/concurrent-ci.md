@@ -43,6 +43,8 @@ Each pair is one run before and one after, under different loads.
 
 The critical path is the build, and then `cargo test`, which runs its executables in turn and waits for the slowest test of each.
 The parts above give an estimate of 4 + 9 minutes. `.ci/install`, with two release builds in turn, is the second-longest path.
+A whole run without clippy used 250 CPU minutes and 4.2 GB of disk, besides the temporary builds of `.ci/install`. That is 8 minutes of 32 cores,
+and over 2 hours of 2 cores.
 
 ## Runs beside other builds
 
@@ -54,7 +56,7 @@ would hold its own beside other users' builds was wrong.
 | 110 to 160 | 262 s | 919 s | 445 s | 675 s | The demo, a node's audit test, the promises' availability check |
 | 150 to 330 | 622 s | 859 s | 460 s | 784 s | The demo, a layout change under load, a restore of 1,000 keys, the availability check |
 
-All of these had passed in the first measurement, and starvation is the probable cause. They remain the tests that depend most on real time.
+All of these had passed in the first measurement, and starvation is the probable cause: alone on 5 cores, the second run's executable passed its three CLI tests in 27 s. They remain the tests that depend most on real time.
 The first run also found a race: a forked child kept a closed directory's lock until its `exec`. `DirectoryLock` now unlocks explicitly. The share file
 does not, because the child's later close would count as a foreign write.
 
