@@ -13,12 +13,12 @@ counts, written and durable, with `handle_audit_durable`. The deadlines are part
 | Copy stalled events on the driver's own timer, as before | That timer starts later than the node's, so an output could precede the copy |
 | **Counters, and the action `BypassAuditLog` before an output that goes ahead** | Chosen. The simulator checks the copy too |
 
-The work per signature is the same queue push and pop. One queue of batches replaces two, and an output with no pending event skips the queue.
+The work per signature is the same queue push and pop, by inspection; it was not timed. One queue of batches replaces two, and an output with no pending event skips the queue.
 The node's count must equal the log's, so the backlog no longer drops a release event at 65,536 lines. It stops signing at half of that.
 
 **Check.** For each signature that a client receives, each signer of one of its attempts has a durable event. With the default policy, an event that
 survives a kill suffices if its process had an unsynced event that was 100 ms old. The check reads the simulated volumes, and has its own constant.
-`release-before-the-audit-sync` and `bypass-the-audit-log-without-a-copy` are its mutations.
+`release-before-the-audit-sync` and `bypass-the-audit-log-without-a-copy` are the mutations of the rule. With the first, this check fails 97 of 200 seeds.
 
 ## What the simulated volume showed
 
