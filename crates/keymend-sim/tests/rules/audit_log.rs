@@ -223,3 +223,28 @@ fn peer_logs_the_latest_checkpoint_at_most_once_a_minute() {
         assert!(matches!(sequences[..], [0, 59..=61, 99]), "{sequences:?}");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// A peer keeps one earlier checkpoint per node and minute, and the first restart takes it.
+    #[test]
+    #[should_panic(expected = "known issue: a restore after another restart goes unnoticed")]
+    fn peer_logs_the_last_checkpoint_before_a_second_restart() {
+        let mut cluster = Cluster::with_node_count(5);
+        announce_checkpoint(&mut cluster, 10);
+        for sequence in [20, 30] {
+            announce_checkpoint(&mut cluster, sequence);
+            cluster.restart_node(NodeId(1));
+            cluster.wait_until_ready();
+        }
+        announce_checkpoint(&mut cluster, 25);
+        cluster.run_for(200 * SECOND);
+        let sequences = list_logged_sequences(&cluster, NodeId(2));
+        assert!(sequences.starts_with(&[10, 20]), "{sequences:?}");
+        assert!(
+            sequences.contains(&30),
+            "known issue: a restore after another restart goes unnoticed"
+        );
+    }
+}
