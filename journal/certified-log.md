@@ -108,6 +108,7 @@ cell of two could then never restart alone, and a default must not turn an outag
 | Wrong guess: letting a voter prepare two entries in one round forks the log. It does not in 2.7 million states of 4 voters and 3 rounds, because the commit rule checks the vote again | The weakening was replaced by one that accepts lower rounds |
 | A lock with an omitted freeze blocked every later commit: the next submitter removed the submission signature that the voters needed | A lock's changes keep their signatures |
 | A restored node deferred a replacement, handled its peer's messages anyway, and blamed that peer for an unknown incarnation | A link with a deferred replacement is not merged. That also made a separate retry unnecessary |
+| After that fix, a held message made the node repeat the pull at every answer: 3 million events in 1 of about 20,000 seeds | Only the timer repeats a deferred pull |
 | "No retired layout certifies an entry" refused an honest entry, since the newest layout is active even if it is retired | An ancestor must also have a later layout |
 | A restored node whose 3 peers were all replaced without a commit never serves | By design: it needs the cluster file |
 | The optional field `log` made import plans unreadable, which embedded the cluster file in a binary encoding | Plans have their own type |

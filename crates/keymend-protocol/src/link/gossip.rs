@@ -378,6 +378,8 @@ pub(super) fn compare_cluster_state(context: &mut Context, link_id: LinkId, tag:
         && link.is_authenticated
         && link.sync.held.iter().any(|held| can_handle(context.state, &held.message))
         && !link.sync.has_open_request
+        // T12: the same answer would come again at once, so the timer repeats that pull.
+        && !link.sync.has_deferred_replacement
     {
         request_changes(context, link_id);
     }

@@ -484,6 +484,26 @@ fn deferred_replacement_applies_once_a_second_peer_returns() {
     });
 }
 
+/// P6: node 1 holds the messages of node 2, and no pull releases them.
+#[test]
+fn deferred_replacement_causes_no_continuous_pulls() {
+    let (mut cluster, key) = start_nodes(5);
+    list_ids(3..=5).into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    cluster.run_for(SECOND);
+    let record = cluster.get_cluster_state().propose_incarnation(NodeId(5), PublicKey([1; 32]), 0);
+    let approval = cluster.approve_records(vec![record]);
+    cluster.with_node(NodeId(2), |node| node.force_changes(std::slice::from_ref(&approval)));
+    let requests = record_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Link(LinkMessage::SyncRequest(_))).then_some(())
+    });
+    let message = keymend_protocol::reconcile::ReconcileMessage::Changed(key.record.key_id);
+    assert!(cluster.inject_message(NodeId(2), NodeId(1), message));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(list_nodes_with(&cluster, &approval), [NodeId(2)]);
+    let request_count = requests.borrow().len();
+    assert!((1..20).contains(&request_count), "{request_count} requests");
+}
+
 /// T12: the entry's certificate needs a replacement, and the peers have other operators by now.
 #[test]
 fn returning_node_catches_up_through_a_pending_replacement_and_a_rotation() {
