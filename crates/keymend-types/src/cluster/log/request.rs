@@ -53,7 +53,7 @@ pub enum VoteResponse {
 
 /// Why a node does not vote.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
+#[serde(tag = "reason", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum VoteRefusal {
     #[error("the node does not serve, or cannot store its vote")]
