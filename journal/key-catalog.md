@@ -92,3 +92,14 @@ The first seconds of a row are a choice, not such a limit: writing it before the
 
 A power loss can leave a page or a record that names no key, or a key that never settled. Erasing it because no row is missing would make a share's erasure depend on the catalog.
 So it stays, and is only a warning once every row has its 5 shares. If the nodes with damage could be all 5 holders of a key, the check still fails: the key can predate the catalog, or all nodes can have misread both files.
+
+## Evidence
+
+| Check | Result |
+|---|---|
+| Random simulation with stand-in arithmetic, before and after the merge with the verdict and erasure certificates | 0 of 11,000 and 0 of 10,000 seeds failed, of both ranges. A quarter have the restored minority; 145 of 2,000 restored all 5 holders |
+| The same with the mutation `ignore-row-without-share` | 11 of 400 seeds failed |
+| 12 real nodes of 0.2.0-alpha.3 with 3,001 keys, upgraded with a zone down and 16 kills | Every round had ended 0.2 s after the last kill. After a restore of 5 holders to that release's backups, the key was `unrecoverable` and kept its name |
+| 12 real nodes with 20,000 keys, test profile, on 4 shared cores | The catalog's thread used 7% of a node's CPU time during the creations. A replacement's round ended 1.9 to 2.5 s after its recovery (3 runs), and cost one peer's catalog thread about 55 ms |
+
+Not measured: 48 nodes under signing load with creations, and a large rebuild against the previous release.

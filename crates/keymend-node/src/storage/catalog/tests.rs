@@ -49,7 +49,7 @@ fn damaged_file_yields_its_own_rows_or_none_and_is_usable_again() {
     assert!(emptied_count > 10, "emptied_count {emptied_count}");
 }
 
-/// Prints the figures of `docs/catalog.md`. Run it in the release profile.
+/// Prints the figures of `docs/catalog.md`.
 #[test]
 #[ignore = "writes 10 million rows"]
 fn measure_ten_million_rows() {
