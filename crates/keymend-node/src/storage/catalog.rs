@@ -173,7 +173,9 @@ impl CatalogStore for CatalogFile {
     }
 
     fn clear_items(&mut self) {
-        self.database = None;
+        // Closing writes to the damaged file.
+        let database = self.database.take();
+        let _ = catch_unwind(AssertUnwindSafe(|| drop(database)));
         let result = fs::remove_file(&self.path);
         tracing::warn!(path = ?self.path, ?result, "replacing the damaged catalog from the cell");
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use keymend_crypto::THRESHOLD;
 
 use super::{CatalogMessage, MAX_MESSAGE_ROWS, Row};
+use crate::cluster::LayoutId;
 use crate::{Context, NodeId};
 
 /// Reports are kept for between one and two times this many ticks.
@@ -16,7 +17,7 @@ const MAX_REPORT_COUNT: usize = 1 << 17;
 pub(super) struct Announcements {
     unsent: Vec<Row>,
     /// The current generation and the previous one. Each row has a bit per holder that announced it.
-    reports: [BTreeMap<Row, u8>; 2],
+    reports: [BTreeMap<(Row, LayoutId), u8>; 2],
     /// The reports in the current generation, by sender.
     report_counts: BTreeMap<NodeId, usize>,
     tick_count: u32,
@@ -64,7 +65,11 @@ impl Announcements {
 
     /// Returns whether `sender` is the third holder of the version that has announced `row`.
     pub(super) fn count_report(&mut self, context: &Context, sender: NodeId, row: Row) -> bool {
-        let Some(placement) = context.cluster.get_layout(row.rank.0) else { return false };
+        // The rows of a retired layout have passed to the holders in the oldest active one.
+        let layouts = context.cluster.get_active_layouts();
+        let placement = layouts.filter(|layout| layout.get_id() >= row.rank.0).last();
+        let is_known = context.cluster.get_layout(row.rank.0).is_some();
+        let Some(placement) = placement.filter(|_| is_known) else { return false };
         let holders = placement.select_holders(row.key_id.get_seed());
         let Some(offset) = holders.iter().position(|holder| *holder == sender) else {
             return false;
@@ -75,7 +80,8 @@ impl Announcements {
         }
         *report_count += 1;
         let [current, previous] = &mut self.reports;
-        let mask = current.entry(row).or_insert_with(|| previous.remove(&row).unwrap_or(0));
+        let key = (row, placement.get_id());
+        let mask = current.entry(key).or_insert_with(|| previous.remove(&key).unwrap_or(0));
         let is_new = *mask >> offset & 1 == 0;
         *mask |= 1 << offset;
         is_new && mask.count_ones() as usize == THRESHOLD

@@ -22,12 +22,17 @@ const GRACE_PERIOD: Duration = Duration::from_millis(50);
 const MIN_PAGE_ROWS: usize = 32;
 const FAST_STEP_DURATION: Duration = Duration::from_millis(250);
 
+/// Ten million rows need no summary at this depth, so a corrupt member of a fast majority may cause it.
+const SUSPICIOUS_DEPTH: u8 = 6;
+
 pub(super) struct Pass {
     /// The steps that have not started. The last is the next.
     backlog: Vec<Work>,
     step: Option<Step>,
     /// The peers that have missed a step. Their answers count, but no step waits for them or fetches from them.
     late_peers: BTreeSet<NodeId>,
+    /// Whether each step waits for all peers until its timeout, so that they can outvote a fast one.
+    awaits_all_peers: bool,
     failure_count: u32,
     page_rows: usize,
 }
@@ -78,6 +83,7 @@ impl Pass {
             backlog: vec![Work::Summarize(Prefix::default())],
             step: None,
             late_peers: BTreeSet::new(),
+            awaits_all_peers: false,
             failure_count: 0,
             page_rows: MIN_PAGE_ROWS,
         }
@@ -97,6 +103,8 @@ impl Pass {
             return;
         }
         let Some(work) = self.backlog.pop() else { return };
+        self.awaits_all_peers |=
+            work.get_prefix().depth >= SUSPICIOUS_DEPTH || !context.catalog.undetermined.is_empty();
         let mut awaited = context.links.get_cell_peers().clone();
         let query = match &work {
             Work::Summarize(prefix) => CatalogQuery::Summaries(*prefix),
@@ -153,11 +161,16 @@ impl Pass {
         let has_answered = |node_id: &NodeId| step.answers.contains_key(node_id);
         if !step.has_quorum && has_answered(&context.id) && step.voters.has_majority(has_answered) {
             step.has_quorum = true;
-            context.cancel_timer(step.timer);
-            let delay = GRACE_PERIOD.max(context.get_now() - step.started_at);
-            step.timer = context.start_timer(delay, CatalogTimer::EndStep(step.step_id));
+            if !self.awaits_all_peers {
+                context.cancel_timer(step.timer);
+                let delay = GRACE_PERIOD.max(context.get_now() - step.started_at);
+                step.timer = context.start_timer(delay, CatalogTimer::EndStep(step.step_id));
+            }
         }
-        step.awaited.is_empty() || (step.has_quorum && step.awaited.is_subset(&self.late_peers))
+        step.awaited.is_empty()
+            || (step.has_quorum
+                && !self.awaits_all_peers
+                && step.awaited.is_subset(&self.late_peers))
     }
 
     pub(super) fn end_step(&mut self, context: &mut Context) -> Option<StepOutcome> {

@@ -160,7 +160,8 @@ fn recovery_is_incomplete_while_a_key_could_be_undiscovered() {
             && matches!(message, Message::Reconcile(_) | Message::Repair(_) | Message::Catalog(_))
     });
     cluster.replace_node(node);
-    cluster.run_for(3 * SECOND);
+    // Outlasts the wait for the catalog, which would make the recovery incomplete too.
+    cluster.run_for(5 * SECOND);
     let recovery = get_recovery(&cluster, node);
     assert_eq!(
         (recovery.is_complete, recovery.pending, recovery.unheard_peers),

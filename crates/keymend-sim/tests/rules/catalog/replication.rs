@@ -326,3 +326,21 @@ fn layout_whose_nodes_never_start_revokes_no_round() {
     assert!(!cluster.run_until(10 * SECOND, is_unchecked));
     assert!(cluster.get_key(NodeId(1), key_id).is_ok());
 }
+
+/// The corrupt node completes the first majority, and claims that every prefix has too many rows.
+#[test]
+fn corrupt_node_in_a_fast_majority_makes_no_round_endless() {
+    let (mut cluster, _, _, [node_id, _, corrupt, distant @ ..]) = start_with_key(5);
+    cluster.set_frame_hook(move |sender, _, frame| match &mut frame.message {
+        Message::Catalog(CatalogMessage::Response(_, CatalogAnswer::Summaries(summaries)))
+            if sender == corrupt =>
+        {
+            summaries.iter_mut().for_each(|summary| summary.row_count = u64::MAX);
+            Verdict::Deliver
+        }
+        Message::Catalog(_) if distant.contains(&sender) => Verdict::Delay(SECOND / 10),
+        _ => Verdict::Deliver,
+    });
+    cluster.restart_node(node_id);
+    assert!(cluster.run_until(30 * SECOND, |cluster| is_checked(cluster, node_id)));
+}
