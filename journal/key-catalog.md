@@ -103,3 +103,10 @@ So it stays, and is only a warning once every row has its 5 shares. If the nodes
 | 12 real nodes with 20,000 keys, test profile, on 4 shared cores | The catalog's thread used 7% of a node's CPU time during the creations. A replacement's round ended 1.9 to 2.5 s after its recovery (3 runs), and cost one peer's catalog thread about 55 ms |
 
 Not measured: 48 nodes under signing load with creations, and a large rebuild against the previous release.
+
+## Later finds
+
+| Find | Fix |
+|---|---|
+| A model review: a step ended 50 ms after any majority, so one corrupt member of it could split every prefix and make the round endless | Steps wait for all peers once a pass descends deeper than 10 million rows need, or a row is undetermined |
+| 2 of 28,000 seeds: the disks of 3 holders were full when they wrote their row. "A pass finds it again" was wrong, because no 3 nodes had it | A failed write causes another scan of the node's entries. The first guess, a slow pass with tiny pages, was a separate bug |

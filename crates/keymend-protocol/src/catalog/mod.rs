@@ -40,7 +40,7 @@ use crate::{Context, Instant, KeyId, NodeId};
 const MAX_MESSAGE_ROWS: usize = 1024;
 /// S6: exceeds [`MAX_MESSAGE_ROWS`] rows of at most 104 bytes.
 pub(crate) const MAX_MESSAGE_BYTES: usize = 128 * 1024;
-/// Bounds the rows that wait for a stalled disk. A pass finds those that are dropped.
+/// Bounds the rows that wait for a stalled disk. A scan and a pass find those that are dropped.
 const MAX_UNWRITTEN_ROWS: usize = 1 << 16;
 /// Bounds [`CatalogRound::undetermined`]. Beyond it, the round's pass starts again.
 const MAX_UNDETERMINED_KEYS: usize = 1 << 16;
@@ -100,7 +100,8 @@ impl From<CatalogTimer> for Timer {
 }
 
 pub(crate) enum CatalogResult {
-    Written,
+    /// With whether the write has succeeded.
+    Written(bool),
     Answer(NodeId, u64, CatalogAnswer),
     /// With the ID of its job.
     Scanned(u64, Option<ScannedSlice>),
@@ -113,6 +114,8 @@ pub(crate) struct Catalog {
     announcements: Announcements,
     unwritten: Vec<Row>,
     is_writing: bool,
+    /// Whether a row of an own entry may be unwritten. No peer could supply it if all holders lack it.
+    needs_scan: bool,
     /// S6: the nodes whose request a job answers, and the latest request that each has sent since.
     served_nodes: BTreeMap<NodeId, Option<(u64, CatalogQuery)>>,
     /// Whether a scan has begun. Before, it covers every entry, so a rebuild writes no row.
@@ -191,7 +194,9 @@ impl Catalog {
 
     pub(crate) fn handle_result(&mut self, context: &mut Context, result: CatalogResult) {
         match result {
-            CatalogResult::Written => self.is_writing = false,
+            CatalogResult::Written(is_stored) => {
+                (self.is_writing, self.needs_scan) = (false, self.needs_scan || !is_stored)
+            }
             CatalogResult::Answer(node_id, step_id, answer) => {
                 context.send_message(node_id, CatalogMessage::Response(step_id, answer));
                 if let Some(Some((step_id, query))) = self.served_nodes.remove(&node_id) {
@@ -203,7 +208,8 @@ impl Catalog {
             CatalogResult::Scanned(_, None) => {
                 self.schedule_advance(context, BACKGROUND_STEP_DELAY)
             }
-            CatalogResult::Scanned(_, Some(ScannedSlice { rows, next })) => {
+            CatalogResult::Scanned(_, Some(ScannedSlice { rows, next, is_stored })) => {
+                self.needs_scan |= !is_stored;
                 report_rows(context, rows);
                 self.scan_start = next;
                 match next.is_some() || self.is_round_pass() {
@@ -212,7 +218,8 @@ impl Catalog {
                 }
             }
             CatalogResult::Decided(_, page, decision, stored_count) => {
-                self.is_behind = stored_count >= MIN_URGENT_ROW_COUNT;
+                let min_count = MIN_URGENT_ROW_COUNT.min(context.limits.catalog_page_rows / 8);
+                self.is_behind = stored_count >= min_count.max(1);
                 report_rows(context, decision.accepted);
                 self.finish_page(context, page, decision.undetermined);
             }
@@ -281,6 +288,8 @@ impl Catalog {
     fn queue_row(&mut self, row: Row) {
         if self.unwritten.len() < MAX_UNWRITTEN_ROWS {
             self.unwritten.push(row);
+        } else {
+            self.needs_scan = true;
         }
     }
 
@@ -288,9 +297,7 @@ impl Catalog {
         if !self.unwritten.is_empty() && !std::mem::replace(&mut self.is_writing, true) {
             let rows = std::mem::take(&mut self.unwritten);
             start_table_job(context, move |mut table| {
-                // A pass finds the rows again.
-                let _ = table.raise_rows(rows);
-                CatalogResult::Written
+                CatalogResult::Written(table.raise_rows(rows).is_some())
             });
         }
     }
@@ -364,6 +371,10 @@ impl Catalog {
         }
         if !self.has_scanned {
             return self.start_round(context);
+        }
+        if self.needs_scan && self.pass.is_none() && !self.is_round_pass() {
+            self.needs_scan &= self.scan_start.is_some();
+            self.scan_start.get_or_insert(KeyId::MIN);
         }
         let id = self.create_id(context);
         if let Some(start) = self.scan_start {

@@ -344,3 +344,32 @@ fn corrupt_node_in_a_fast_majority_makes_no_round_endless() {
     cluster.restart_node(node_id);
     assert!(cluster.run_until(30 * SECOND, |cluster| is_checked(cluster, node_id)));
 }
+
+/// No page can have as many rows as otherwise show that a node is behind.
+#[test]
+fn pass_hurries_with_tiny_pages_too() {
+    let limits = Limits { catalog_page_rows: 2, ..Limits::default() };
+    let mut cluster =
+        Cluster::start(ClusterOptions { node_count: 6, limits, ..Default::default() });
+    cluster.run_for(SPREAD_TIME);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Catalog(CatalogMessage::Announcement(_)))
+    });
+    (0..200).for_each(|_| drop(cluster.create_key(Scheme::Ed25519)));
+    cluster.run_for(30 * SECOND);
+    assert_eq!(count_rows(&cluster), [200; 6]);
+}
+
+/// Every disk is full between the settlement and the write of its row.
+#[test]
+fn holders_write_a_row_again_after_a_full_disk() {
+    let mut cluster = Cluster::with_node_count(6);
+    cluster.run_for(SPREAD_TIME + SECOND / 2);
+    let key = cluster.create_key(Scheme::Ed25519);
+    cluster.wait_until_settled(&key);
+    for (is_full, row_count) in [(true, 0), (false, 1)] {
+        cluster.list_nodes().into_iter().for_each(|id| cluster.set_disk_full(id, is_full));
+        cluster.run_for(40 * SECOND);
+        assert_eq!(count_rows(&cluster), [row_count; 6]);
+    }
+}
