@@ -109,4 +109,5 @@ Not measured: 48 nodes under signing load with creations, and a large rebuild ag
 | Find | Fix |
 |---|---|
 | A model review: a step ended 50 ms after any majority, so one corrupt member of it could split every prefix and make the round endless | Steps wait for all peers once a pass descends deeper than 10 million rows need, or a row is undetermined |
-| 2 of 28,000 seeds: the disks of 3 holders were full when they wrote their row. "A pass finds it again" was wrong, because no 3 nodes had it | A failed write causes another scan of the node's entries. The first guess, a slow pass with tiny pages, was a separate bug |
+| 1 of 28,000 seeds: a corrupt node in a bare majority left about 200 empty prefixes in a background pass, which took a second each | The step after an empty prefix follows at once |
+| Another: the disks of 3 holders were full when they wrote their row. "A pass finds it again" was wrong, because no 3 nodes had it | A failed write causes another scan of the node's entries. The first guess, a slow pass with tiny pages, was a separate bug |

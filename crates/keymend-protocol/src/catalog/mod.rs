@@ -453,7 +453,10 @@ impl Catalog {
         if self.pass.as_ref().is_some_and(Pass::is_finished) {
             return self.finish_pass(context);
         }
-        let is_urgent = self.is_round_pass() || self.is_behind || self.has_missed_announcements;
+        let is_urgent = self.pass.as_ref().is_some_and(|pass| pass.was_step_needless)
+            || self.is_round_pass()
+            || self.is_behind
+            || self.has_missed_announcements;
         let delay = if is_urgent { URGENT_STEP_DELAY } else { BACKGROUND_STEP_DELAY };
         self.schedule_advance(context, delay);
     }

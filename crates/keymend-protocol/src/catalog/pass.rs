@@ -33,6 +33,8 @@ pub(super) struct Pass {
     late_peers: BTreeSet<NodeId>,
     /// Whether each step waits for all peers until its timeout, so that they can outvote a fast one.
     awaits_all_peers: bool,
+    /// Whether the latest step found a prefix without rows, which only a false count can have queued.
+    pub(super) was_step_needless: bool,
     failure_count: u32,
     page_rows: usize,
 }
@@ -84,6 +86,7 @@ impl Pass {
             step: None,
             late_peers: BTreeSet::new(),
             awaits_all_peers: false,
+            was_step_needless: false,
             failure_count: 0,
             page_rows: MIN_PAGE_ROWS,
         }
@@ -177,6 +180,8 @@ impl Pass {
         let Step { voters, work, awaited, answers, started_at, timer, has_quorum, .. } =
             self.step.take()?;
         context.cancel_timer(timer);
+        let is_empty = |answer: &CatalogAnswer| matches!(answer, CatalogAnswer::Summaries(summaries) if **summaries == [Summary::default(); CHILD_COUNT]);
+        self.was_step_needless = answers.values().all(is_empty);
         let (prefix, is_fetch) = (work.get_prefix(), matches!(work, Work::Fetch(..)));
         if context.get_now() - started_at >= FAST_STEP_DURATION {
             self.page_rows = MIN_PAGE_ROWS.max(self.page_rows / 2);

@@ -373,3 +373,26 @@ fn holders_write_a_row_again_after_a_full_disk() {
         assert_eq!(count_rows(&cluster), [row_count; 6]);
     }
 }
+
+/// The corrupt node completes a bare majority for a while, and fills the pass with empty prefixes.
+#[test]
+fn false_counts_delay_no_later_row() {
+    let mut cluster = Cluster::with_node_count(6);
+    cluster.set_frame_hook(move |sender, _, frame| match &mut frame.message {
+        Message::Catalog(CatalogMessage::Response(_, CatalogAnswer::Summaries(summaries)))
+            if sender == NodeId(1) =>
+        {
+            summaries.iter_mut().for_each(|summary| summary.row_count = u64::MAX);
+            Verdict::Deliver
+        }
+        Message::Catalog(_) if sender.0 > 4 => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    cluster.run_for(40 * SECOND);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Catalog(CatalogMessage::Announcement(_)))
+    });
+    (0..10).for_each(|_| drop(cluster.create_key(Scheme::Ed25519)));
+    cluster.run_for(40 * SECOND);
+    assert_eq!(count_rows(&cluster), [10; 6]);
+}
