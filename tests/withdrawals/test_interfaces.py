@@ -201,9 +201,59 @@ def test_malformed_transactions_name_the_field(custodian, keys, token):
             base64.b64encode(solana[65:]).decode(),
         ),
     ]:
-        result = custodian.run_command("sign", key.key_id, option, "-", standard_input=text)
-        assert (result.returncode, result.stdout) == (2, ""), expected
-        assert expected in result.stderr
+        assert_invalid_input(custodian, key, option, text, expected)
+
+
+def build_typed_data(field_type, value, **types):
+    types |= {"Order": [{"name": "amount", "type": field_type}]}
+    fields = {"domain": {"name": "Exchange"}, "message": {"amount": value}}
+    return json.dumps(fields | {"types": types, "primaryType": "Order"})
+
+
+def assert_invalid_input(custodian, key, option, text, expected):
+    result = custodian.run_command("sign", key.key_id, option, "-", standard_input=text)
+    assert (result.returncode, result.stdout) == (2, ""), expected
+    assert expected in result.stderr
+
+
+@pytest.mark.parametrize("value", ["", "0x", "0X", "0b", "0o", "_", "-", "+", "-0x"])
+def test_typed_integer_without_digits_is_refused(custodian, keys, value):
+    for field_type in "uint256", "int256":
+        text = build_typed_data(field_type, value)
+        assert_invalid_input(custodian, keys[0], "--typed-data", text, "message.amount")
+
+
+def test_typed_integer_in_a_string_keeps_its_value(sign_text, keys):
+    for value, expected in ("0", 0), ("0x0", 0), ("0x0b", 11), ("-0x10", -16), ("-5", -5):
+        signature = sign_text(keys[0], "--typed-data", build_typed_data("int256", value))
+        message = encode_typed_data(full_message=json.loads(build_typed_data("int256", expected)))
+        signer = Account.recover_message(message, signature=signature)
+        assert signer == chains.derive_ethereum_address(keys[0])
+
+
+def test_domain_declaration_with_an_unknown_type_is_refused(custodian, keys):
+    text = build_typed_data("uint256", 1, EIP712Domain=[{"name": "version", "type": "String"}])
+    assert_invalid_input(custodian, keys[0], "--typed-data", text, "types.EIP712Domain")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last value is signed")
+def test_typed_data_with_a_repeated_field_is_refused(custodian, keys):
+    text = build_typed_data("uint256", 1).replace('"amount": 1', '"amount": 1, "amount": 5')
+    assert_invalid_input(custodian, keys[0], "--typed-data", text, "amount")
+
+
+def test_witness_script_has_the_consensus_limit(custodian, sign_text, keys):
+    def build_spend(script_length):
+        witness_script = script.Script(b"\x61" * script_length)
+        psbt = build_psbt([TransactionOutput(1000, script.p2wsh(witness_script))], [])
+        psbt.inputs[0].witness_script = witness_script
+        Coin(keys[0], "m/0/0", 1000).add_origin(psbt.inputs[0])
+        return psbt.to_base64()
+
+    signed = PSBT.from_base64(sign_text(keys[0], "--psbt", build_spend(10_000)))
+    assert len(signed.inputs[0].partial_sigs) == 1
+    expected = "inputs[0]: witness_script has 10001 bytes"
+    assert_invalid_input(custodian, keys[0], "--psbt", build_spend(10_001), expected)
 
 
 def test_large_transfer_waits_for_two_people(custodian, chain, sender):
@@ -397,6 +447,15 @@ def test_gateway_assigns_nonces_and_returns_what_people_must_approve(custodian, 
         assert call_method("anvil_setBalance", sender, "0x0")["error"]["code"] == -32601
         # The node's own accounts are not reachable.
         assert call_method("eth_sign", chain.eth.accounts[0], "0x")["error"]["code"] == -32602
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway forwards the method")
+def test_gateway_does_not_spend_from_accounts_of_its_ethereum_node(custodian, chain):
+    fields = {"from": chain.eth.accounts[0], "to": "0x" + "ef" * 20, "value": "0x1"}
+    body = {"id": 1, "method": "eth_sendTransactionSync", "params": [fields]}
+    with custodian.start_gateway("--ethereum-rpc", chain.provider.endpoint_uri) as (url, token):
+        answer = requests.post(f"{url}/ethereum", json=body, auth=("", token)).json()
+    assert "error" in answer
 
 
 def test_gateway_verifies_the_certificate_of_its_ethereum_node(custodian, tmp_path):

@@ -55,12 +55,14 @@ pub(crate) fn decode_typed_data(value: &Value) -> Result<(TypedData, B256)> {
         message: message.into(),
     };
     // The library hashes the fields that `domain` has, and other signers those that `types` declares.
-    let domain_type = typed_data.domain.encode_type();
-    if let Ok(declared) = typed_data.resolver.encode_type(DOMAIN_TYPE)
-        && declared != domain_type
-    {
-        let problem = format!("it declares {declared}, but domain has {domain_type}");
-        return Err(reject("types.EIP712Domain", &problem));
+    if value["types"].get(DOMAIN_TYPE).is_some() {
+        let declared = typed_data.resolver.encode_type(DOMAIN_TYPE);
+        let declared = declared.map_err(|error| reject("types.EIP712Domain", &error))?;
+        let domain_type = typed_data.domain.encode_type();
+        if declared != domain_type {
+            let problem = format!("it declares {declared}, but domain has {domain_type}");
+            return Err(reject("types.EIP712Domain", &problem));
+        }
     }
     if typed_data.primary_type != DOMAIN_TYPE {
         let message_type = typed_data.resolver.resolve(&typed_data.primary_type);
@@ -93,9 +95,8 @@ fn check_value(expected: &DynSolType, value: &Value) -> Result<(), (String, Stri
             parse_address(text).map(drop).map_err(|problem| (String::new(), problem))
         }
         _ => {
-            // The library reads an empty string as the integer 0.
             let is_integer = matches!(expected, DynSolType::Int(_) | DynSolType::Uint(_));
-            if expected.coerce_json(value).is_ok() && !(is_integer && value == "") {
+            if expected.coerce_json(value).is_ok() && !(is_integer && lacks_digits(value)) {
                 return Ok(());
             }
             let advice = if is_integer { "; write integers above 2^64 as strings" } else { "" };
@@ -103,4 +104,14 @@ fn check_value(expected: &DynSolType, value: &Value) -> Result<(), (String, Stri
             Err((String::new(), format!("{value} does not have the type {expected}{advice}")))
         }
     }
+}
+
+/// Returns whether `value` is a string with at most a sign, a radix prefix and separators.
+///
+/// The library reads such a string as the integer 0.
+fn lacks_digits(value: &Value) -> bool {
+    value.as_str().is_some_and(|text| {
+        let unsigned = text.replace(['+', '-', '_'], "").to_ascii_lowercase();
+        ["", "0x", "0o", "0b"].contains(&unsigned.as_str())
+    })
 }

@@ -21,6 +21,8 @@ use crate::error::{Error, Result, reject_field};
 use crate::{Account, AccountKey, SignedTransaction, TransactionFormat};
 
 const FORMAT: TransactionFormat = TransactionFormat::Psbt;
+/// The consensus limit. Each signature of an input hashes the whole script.
+const MAX_WITNESS_SCRIPT_BYTES: usize = 10_000;
 
 /// A PSBT with what its signers need to know.
 #[derive(Debug)]
@@ -211,6 +213,13 @@ fn compute_digest(
         }
         Spend::WitnessScript(_) => {
             let script = input.witness_script.as_ref().expect(valid);
+            if script.len() > MAX_WITNESS_SCRIPT_BYTES {
+                let problem = format!(
+                    "witness_script has {} bytes; the limit is {MAX_WITNESS_SCRIPT_BYTES}",
+                    script.len()
+                );
+                return Err(reject_input(index, problem));
+            }
             cache
                 .p2wsh_signature_hash(index, script, value, ecdsa_type)
                 .expect(valid)
