@@ -449,7 +449,6 @@ def test_gateway_assigns_nonces_and_returns_what_people_must_approve(custodian, 
         assert call_method("eth_sign", chain.eth.accounts[0], "0x")["error"]["code"] == -32602
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway forwards the method")
 def test_gateway_does_not_spend_from_accounts_of_its_ethereum_node(custodian, chain):
     fields = {"from": chain.eth.accounts[0], "to": "0x" + "ef" * 20, "value": "0x1"}
     body = {"id": 1, "method": "eth_sendTransactionSync", "params": [fields]}

@@ -16,8 +16,27 @@ use tokio::sync::Mutex;
 
 /// The limit of geth.
 const MAX_BATCH_SIZE: usize = 1000;
-/// A node's other namespaces administer it.
-const FORWARDED_PREFIXES: [&str; 3] = ["eth_", "net_", "web3_"];
+/// The methods that only read or relay. Others can administer the node, or spend from its own accounts.
+const FORWARDED_PREFIXES: [&str; 18] = [
+    "eth_baseFee",
+    "eth_blobBaseFee",
+    "eth_blockNumber",
+    "eth_call",
+    "eth_chainId",
+    "eth_createAccessList",
+    "eth_estimateGas",
+    "eth_feeHistory",
+    "eth_gasPrice",
+    "eth_get",
+    "eth_maxPriorityFeePerGas",
+    "eth_new",
+    "eth_sendRawTransaction",
+    "eth_simulateV1",
+    "eth_syncing",
+    "eth_uninstallFilter",
+    "net_",
+    "web3_",
+];
 
 /// The accounts of `POST /ethereum`, and its Ethereum node.
 #[derive(Debug)]
