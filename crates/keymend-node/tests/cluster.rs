@@ -114,11 +114,11 @@ async fn invalid_stored_share_prevents_the_start_and_is_kept() {
 #[tokio::test]
 async fn entry_of_a_later_format_prevents_the_start_and_is_kept() {
     let cluster = TestCluster::new();
-    let operation = WriteOperation::Put { key: [1; 40], value: &[3, 0, 0] };
+    let operation = WriteOperation::Put { key: [1; 40], value: &[4, 0, 0] };
     open_store(&cluster, 1, |store, _| store.write_batch(&[operation]).unwrap());
     let result = TestNode::start(&cluster.configs[&1]);
-    assert!(matches!(result, Err(NodeError::UnsupportedEntryFormat(3))));
-    open_store(&cluster, 1, |_, values| assert_eq!(values, [(KeyId([1; 40]), vec![3, 0, 0])]));
+    assert!(matches!(result, Err(NodeError::UnsupportedEntryFormat(4))));
+    open_store(&cluster, 1, |_, values| assert_eq!(values, [(KeyId([1; 40]), vec![4, 0, 0])]));
 }
 
 /// R7: the scrubber restores records that are damaged while the node runs.
