@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use keymend_crypto::THRESHOLD;
 use keymend_types::ChangeDigest;
 use keymend_types::api::NodeStatus;
 use keymend_types::cluster::{ClusterState, CommitStep, Committer, SignedChange};
 
+use super::attestation::is_omission_attested;
 use super::withheld::exclude_changes;
 use super::{MAX_STATUS_AGE, Session};
 use crate::checks::preconditions::{check_against_state, check_expiry};
@@ -151,22 +151,18 @@ impl Session {
         Ok(())
     }
 
-    /// T14: returns the merged state with the omitted changes that an entry may spread. Retired keys
-    /// can sign one at any time, so it needs 3 nodes that report it, or a submitter who is still an operator.
+    /// T14: returns the merged state with the omitted changes that an entry may spread.
     pub(super) fn build_commit_state(&self) -> ClusterState {
-        let (state, mut report_counts) = (self.get_state(), BTreeMap::<ChangeDigest, usize>::new());
-        for status in self.cluster_status.iter().flat_map(|status| status.statuses.values()) {
-            for digest in BTreeSet::from_iter(&status.omitted_changes) {
-                *report_counts.entry(*digest).or_default() += 1;
+        let (state, mut reporters) =
+            (self.get_state(), BTreeMap::<ChangeDigest, BTreeSet<_>>::new());
+        for (node_id, status) in self.cluster_status.iter().flat_map(|status| &status.statuses) {
+            for digest in &status.omitted_changes {
+                reporters.entry(*digest).or_default().insert(*node_id);
             }
         }
         let is_attested = |signed: &&SignedChange| {
-            let freezer = signed.parse_freeze().map(|freeze| freeze.operator);
-            let submitter = freezer.or_else(|| Some(signed.get_verified_submission()?.operator));
-            submitter.is_some_and(|key| state.get_operators().get_keys().contains(&key))
-                || report_counts
-                    .get(&signed.compute_digest())
-                    .is_some_and(|count| *count >= THRESHOLD)
+            let node_ids = reporters.get(&signed.compute_digest());
+            is_omission_attested(&state, signed, node_ids.unwrap_or(&BTreeSet::new()))
         };
         let omitted =
             self.cluster_status.iter().flat_map(|status| &status.downloads.omitted_changes);

@@ -1,5 +1,6 @@
 //! The exchange of cluster state between an operator and the nodes.
 
+mod attestation;
 mod commit;
 mod concurrency;
 mod delivery;
