@@ -5,7 +5,8 @@ use keymend_crypto::identity::{PublicKey, SigningKey};
 use keymend_protocol::api::{ErrorCode, KeyPresence, NodeState};
 use keymend_protocol::cluster::{
     ChangeCursor, ChangeError, CommitError, CommitStep, Grant, KeyStatus, KeyStatusRecord,
-    LogEntry, Permission, Record, SignedChange, VotePhase, VoteRefusal, VoteRequest, VoteResponse,
+    LogEntry, NodeRecord, OperatorSet, Permission, Record, SignedChange, VotePhase, VoteRefusal,
+    VoteRequest, VoteResponse,
 };
 use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::link::LinkMessage;
@@ -504,6 +505,71 @@ fn deferred_replacement_causes_no_continuous_pulls() {
     assert!((1..20).contains(&request_count), "{request_count} requests");
 }
 
+/// T12: the last certificate needs a replacement that only the new operators have approved.
+#[test]
+fn returning_node_catches_up_through_a_rotation_and_a_later_pending_replacement() {
+    let (mut cluster, _) = start_nodes(5);
+    cluster.crash_node(NodeId(1));
+    let rotation = cluster.propose_rotation();
+    cluster.commit_rotation(&rotation, Vec::new()).unwrap();
+    cluster.run_for(5 * SECOND);
+    cluster.replace_node(NodeId(5));
+    cluster.run_for(10 * SECOND);
+    let change = approve_enrollment(&cluster, 1);
+    cluster.finish_submitter(create_submitter(&cluster, &change, &[3, 4, 5])).unwrap();
+    cluster.run_for(SECOND);
+    cluster.restart_node(NodeId(1));
+    assert_converged(&mut cluster);
+}
+
+/// Stops the nodes 4 and 5, and forces a change of `records` and a rotation that carries it on
+/// `node_ids`, while those are partitioned from the others.
+fn force_with_rotation(cluster: &mut Cluster, records: Vec<Record>, node_ids: &[NodeId]) {
+    let (change, mut state) =
+        (cluster.approve_records(records), cluster.get_cluster_state().clone());
+    assert_eq!(state.merge_changes(std::slice::from_ref(&change)).refused, []);
+    let keys = &cluster.get_operator_keys()[..2];
+    let operators = OperatorSet::new(2, keys.iter().map(SigningKey::get_public_key)).unwrap();
+    let rotation =
+        state.sign_change(&state.propose_rotation(operators), keys, cluster.get_unix_ms());
+    let changes = [change, rotation];
+    list_ids(4..=5).into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    cluster.partition_nodes(node_ids);
+    cluster.run_for(10 * SECOND);
+    for node_id in node_ids {
+        cluster.with_node(*node_id, |node| node.force_changes(&changes));
+    }
+    cluster.run_for(SECOND);
+    cluster.heal_partitions();
+    cluster.run_for(30 * SECOND);
+    assert_eq!(list_nodes_with(cluster, &changes[1]), node_ids);
+    for node_id in cluster.list_running_nodes() {
+        assert_eq!(cluster.get_node(node_id).get_status().state, NodeState::Serving);
+    }
+}
+
+/// T12
+#[test]
+fn forced_rotation_with_a_replacement_on_three_nodes_stops_no_signing() {
+    let (mut cluster, key) = start_nodes(5);
+    let record = cluster.get_cluster_state().propose_incarnation(NodeId(5), PublicKey([1; 32]), 0);
+    force_with_rotation(&mut cluster, vec![record], &list_ids(1..=3));
+    cluster.sign_with_key(NodeId(1), &key).unwrap();
+}
+
+/// T12: node 1 admits neither change, whatever its peers vouch for.
+#[test]
+fn forced_rotation_with_a_node_addition_stops_no_signing() {
+    let (mut cluster, key) = start_nodes(5);
+    cluster.start_blank_node(NodeId(6));
+    cluster.crash_node(NodeId(6));
+    let state = cluster.get_cluster_state();
+    let node = NodeRecord { node_id: NodeId(6), ..state.get_nodes()[&NodeId(3)].clone() };
+    let records = vec![Record::Node(node.clone()), state.propose_layout(&[node], &[]).unwrap()];
+    force_with_rotation(&mut cluster, records, &list_ids(2..=3));
+    cluster.sign_with_key(NodeId(1), &key).unwrap();
+}
+
 /// T12: the entry's certificate needs a replacement, and the peers have other operators by now.
 #[test]
 fn returning_node_catches_up_through_a_pending_replacement_and_a_rotation() {
@@ -901,7 +967,7 @@ fn first_commit_lists_the_history_of_an_earlier_release() {
     cluster.sign_with_key(NodeId(5), &key).unwrap();
 }
 
-/// T3: only the newest entry and those with approvals of nodes keep their certificates.
+/// T3: only the newest entry and those with layouts, approvals of nodes or rotations keep their certificates.
 #[test]
 fn node_receives_only_the_entries_that_it_lacks_in_pages() {
     let limits = keymend_protocol::Limits { state_page_bytes: 4096, ..Default::default() };
@@ -934,4 +1000,20 @@ fn node_receives_only_the_entries_that_it_lacks_in_pages() {
     let received = pages.borrow().concat();
     assert!(received.len() >= 62 && pages.borrow().iter().all(|page| page.len() < 20));
     assert!(received.iter().all(|change| known.iter().all(|other| other.body != change.body)));
+}
+
+mod known_issues {
+    use super::*;
+
+    /// T12: the nodes 1 and 3 each have one peer with their operators, and one that offers the replacement.
+    #[test]
+    #[should_panic(expected = "known issue: a deferred replacement stops signing")]
+    fn forced_rotation_with_a_replacement_on_one_node_stops_no_signing() {
+        let (mut cluster, key) = start_nodes(5);
+        let record =
+            cluster.get_cluster_state().propose_incarnation(NodeId(5), PublicKey([1; 32]), 0);
+        force_with_rotation(&mut cluster, vec![record], &[NodeId(2)]);
+        let result = cluster.sign_with_key(NodeId(1), &key);
+        assert!(result.is_ok(), "known issue: a deferred replacement stops signing");
+    }
 }

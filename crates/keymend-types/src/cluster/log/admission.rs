@@ -115,16 +115,14 @@ impl ClusterState {
         }
         let change = signed.parse_body()?;
         let is_replacement = change.get_records().iter().any(Record::is_part_of_replacement);
-        if change.is_pending_kind() && (!is_replacement || admission == Admission::Pending) {
+        let is_pending = change.is_pending_kind();
+        if is_pending && (!is_replacement || admission == Admission::Pending) {
             return Ok(true);
         }
         // The caller distinguishes a change of the operators from any other.
         self.chain.clone().admit_change(&(*digest, signed, change))?;
-        Err(if is_replacement && admission == Admission::PendingWithoutReplacements {
-            ChangeError::TooFewPeers
-        } else {
-            ChangeError::Uncommitted
-        })
+        // `TooFewPeers` defers the link's merge, so it is only for a change that more peers would admit.
+        Err(if is_pending { ChangeError::TooFewPeers } else { ChangeError::Uncommitted })
     }
 
     /// Moves each of `entries` into the log that has a certificate, or a descendant with one.
@@ -203,7 +201,7 @@ impl ClusterState {
     }
 
     /// Applies `entry` and its changes, or nothing. `changes_voters` says whether an entry since the
-    /// last certificate has a layout or an approval of a node.
+    /// last certificate has a layout, an approval of a node or a rotation.
     fn apply_entry(
         &mut self,
         entry: &LogEntry,
@@ -232,6 +230,8 @@ impl ClusterState {
         for digest in &entry.changes {
             let listed = self.changes.get(digest).or_else(|| self.omitted.get(digest));
             let Some(Ok(change)) = listed.map(SignedChange::parse_body) else { continue };
+            // A later certificate can need a pending replacement that only the new operators approved.
+            *changes_voters |= matches!(change, Change::Rotation { .. });
             *changes_voters |= (change.get_records().iter())
                 .any(|record| matches!(record, Record::Layout(_) | Record::Incarnation(_)));
             self.records.restrictions.mark_subjects(change.get_records());
