@@ -113,6 +113,12 @@ cell of two could then never restart alone, and a default must not turn an outag
 | A restored node whose 3 peers were all replaced without a commit never serves | By design: it needs the cluster file |
 | The optional field `log` made import plans unreadable, which embedded the cluster file in a binary encoding | Plans have their own type |
 
+A second model review traced four more bugs, and a test reproduced each. (1) Any 3 reporters made a command list an omitted change, so one
+corrupt zone and one retired key could freeze the cluster. The former witnesses' rules now apply to the reporters. (2) A rotation lost its
+certificate to a child whose certificate needed a pending replacement by the new operators, so a node that had missed all three could verify
+none. Rotations now keep theirs. (3) A forced node addition was deferred like a replacement, although no count of peers admits it, and one
+link stayed unmerged for good. Only pending kinds are deferred now. (4) A start reported appends from the page cache as stored. It now rewrites the base.
+
 ## Where this departs from the first design
 
 | First design | Built | Why |
@@ -135,3 +141,6 @@ cell of two could then never restart alone, and a default must not turn an outag
 - A corrupt peer can spread a replacement after its expiry, if an operator signed its submission. A node that returns late must take
   an uncommitted fencing from its peers.
 - SDKs do not require commits, because they must learn forced changes. A corrupt node can show them an approved change that reached the commit phase and was then superseded.
+- A rotation and a replacement that are forced on one node stay deferred at its 2 remaining peers, which then cannot sign with it. They
+  cannot tell that case from a missed rotation, so the rule was not weakened.
+- If the rewrite at a start fails, as on a full disk, the node still starts, and reports the appends that it has read as stored.

@@ -18,6 +18,8 @@ pub(crate) struct ClusterStore {
     /// The bytes that can be appended before the base is rewritten without old votes and certificates.
     remaining_bytes: usize,
     has_base: bool,
+    /// Whether the start has read appends, which the previous process may not have synced.
+    has_appends: bool,
     /// The changes that only the cluster file had at the start. The audit log needs them.
     pub file_changes: Vec<SignedChange>,
     has_file_entries: bool,
@@ -31,8 +33,8 @@ impl ClusterStore {
     ) -> Result<(Self, ClusterState), NodeError> {
         let (mut store, state) = Self::read_state(directory, file_state)?;
         // The cluster file still holds the new changes, so a full disk need not prevent the start.
-        let result = if !store.has_base || !store.file_changes.is_empty() || store.has_file_entries
-        {
+        let has_file_additions = !store.file_changes.is_empty() || store.has_file_entries;
+        let result = if !store.has_base || store.has_appends || has_file_additions {
             store.rewrite_state(directory)
         } else {
             directory.raise_format()
@@ -65,6 +67,7 @@ impl ClusterStore {
         };
         // A running node that rewrites the base then empties the other file, so that is read first.
         let mut recent = read_changes(ClusterStatePart::Recent)?;
+        let has_appends = !recent.is_empty();
         let base = read_changes(ClusterStatePart::Base)?;
         let file_changes = file_state.list_portable_changes();
         // T6: the stored state goes first, because it pins the newest link of the operator chain.
@@ -93,6 +96,7 @@ impl ClusterStore {
             stored_count: None,
             remaining_bytes: 0,
             has_base: !base.is_empty(),
+            has_appends,
             file_changes,
             has_file_entries: !entries.is_empty(),
         };
@@ -242,6 +246,22 @@ mod tests {
                 assert_eq!(loaded.list_omitted_changes().count(), omitted_count);
             }
         }
+    }
+
+    /// A start can read an append that was never synced, which a power loss then removes.
+    #[test]
+    fn loaded_append_survives_the_loss_of_the_recent_part() {
+        let operator = SigningKey::from_seed(&[1; 32]);
+        let (path, directory, file_state) = create_directory(&operator);
+        let (mut store, state) = ClusterStore::load_state(&directory, file_state.clone()).unwrap();
+        let change = state.propose_records(vec![state.propose_move_rate(1)]);
+        store.queue_changes(&approve_change(&change, &[&operator]));
+        store.write_state(&directory).unwrap();
+        let (_, loaded) = ClusterStore::load_state(&directory, file_state.clone()).unwrap();
+        assert_eq!(loaded.get_move_rate().sequence, 1);
+        fs::remove_file(path.path().join("cluster-state-recent")).unwrap();
+        let (_, durable) = ClusterStore::read_state(&directory, file_state).unwrap();
+        assert_eq!(durable.get_digest(), loaded.get_digest());
     }
 
     /// Writes 12 changes of about 36 KB, and passes each state to `check_state`.
