@@ -11,4 +11,8 @@ with 232 steps instead of 313. A fast link needs 116.
 and the latest answer was late. Its peers wait for its request instead of sending an offer. Postponing setups during every rebuild was rejected: a node with a limited repair rate would
 then have none when a second holder fails. The rebuild now takes 2.0 s. Test: `rebuild_precedes_the_setups_on_a_slow_link`.
 
+**Lower limit.** After lost steps, the interval of 14.4 s kept a restarted node in its warm-up although the network had recovered, so no coordinator used five holders
+(`seeds_arrive_despite_lost_duplicated_and_reordered_frames`, seed 4). The limit is now 3.6 s. With 9 nodes at 200 kbit/s, the lowest and the highest node need 8 and 9 steps per peer with
+either limit, and 11 and 18 without a backoff. The case of 30 nodes was not measured again.
+
 **Test.** `slow_links::setup_steps_are_repeated_less_often_on_a_slow_link`.

@@ -28,7 +28,8 @@ use crate::{Context, EcdsaMode, Instant, NodeId};
 const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
 /// Limits the CPU time that a peer can claim by asking for new setups.
 const MIN_EXCHANGE_INTERVAL: Duration = Duration::from_millis(200);
-/// R11: doubles with each copy, up to 16 times this, because the earlier ones can still be queued.
+/// R11: doubles with each copy, up to 4 times this, because the earlier ones can still be queued.
+/// A higher limit prolongs the warm-up after a lost step, and with it the use of three holders (S8).
 const BACKGROUND_RESEND_INTERVAL: Duration = Duration::from_millis(900);
 /// The first quarantine. Each further one lasts twice as long, up to 64 times this.
 const QUARANTINE_DURATION: Duration = Duration::from_secs(10);
@@ -278,7 +279,7 @@ impl Schemes {
             + if pairing.is_urgent {
                 2 * context.get_health(peer_id).get_timeout(now)
             } else {
-                BACKGROUND_RESEND_INTERVAL * (1 << pairing.send_count.min(4))
+                BACKGROUND_RESEND_INTERVAL * (1 << pairing.send_count.min(2))
             };
         pairing.send_count = pairing.send_count.saturating_add(1);
         self.send_setup_step(context, peer_id, step);
