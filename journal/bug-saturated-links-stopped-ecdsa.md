@@ -18,8 +18,24 @@ Any three-holder session of over 450 ms now counts. In 3 runs of 90 s, the worst
 
 **Cost.** Under congestion, requests for a key without a quorum keep their slots longer, up to their timeout.
 
-**Tests.** `saturation::keeps_signing_on_saturated_links`, `saturation::batch_completes_on_saturated_links`.
+**Tests.** `saturation::three_holders_keep_signing_on_saturated_links`, `saturation::batch_completes_on_saturated_links`.
 
 **Still open.** On links for fewer than about 30 signatures per second, or 60 with 4 holders, the first window with its hedges and refills can outlast the timeout.
 A batch then loses items, and a long one occasionally does at twice those rates: `saturation::known_issues::batch_completes_on_links_for_16_signatures_per_second`. At 5 Mbit/s per node, a steady overload got only 10 to 20% of the capacity.
 A smaller first window would make requests late after the loss of a zone.
+
+**Still open with 4 holders.** `saturation::known_issues::keeps_signing_on_saturated_links` (10 Mbit/s per node, 62 requests/s) passed at 5b359055 only because of its seed.
+Its 4-holder case, with simulator seeds 0 to 11:
+
+| Code | Failing seeds | Signatures in the last 6 s with seed 0 (minimum 96) |
+|---|---|---|
+| 5b359055, before the catalog and the postponed ECDSA setups | 4 of 12: 3, 4, 5, 7 | 101 |
+| 88a5f06b | 5 of 12: 0, 4, 5, 7, 10 | 34 |
+| 88a5f06b, with catalog frames dropped during the load | The same 5 | 34 |
+
+Passing runs have 101 to 187 signatures and at most 11 timeouts. Failing runs have 130 to 278 timeouts.
+With seed 0 at 88a5f06b, the first second sends 7 MB of VOLEs over links that carry 5 MB/s in total, and 38 of its 62 requests time out. The load then falls, recovers
+and overloads the links again, about every 7 s. The likely mechanism, not isolated by an experiment: hedges start refills for all 3 pairs of signers, and the starvation limit ends
+after a few timely sessions. No fix was tried. A change of the random stream can make the expected failure pass, so judge a fix by several seeds.
+
+**Wrong guess.** The catalog's traffic: it is 2 kB in that run, and starts 8 s after the first overload.
