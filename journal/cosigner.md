@@ -52,6 +52,7 @@ Its EIP-712 code ignores unknown domain fields and a declared `EIP712Domain`, an
 | 4,000 | Disk | 158 | 19 to 43 ms | 14 to 42 ms | 0.20 to 0.21 ms |
 | 4,000 | Disk | 94 | 17 to 25 ms | 14 to 25 ms | 0.24 to 0.26 ms |
 | 4,000 | Disk | 80 | 6.9 to 7.5 ms | 6.1 to 9.4 ms | 0.23 to 0.24 ms |
+| 4,000, release profile | Disk | Idle | 1.3 to 1.4 ms | 1.4 to 1.6 ms | Not recorded |
 | 4,000 | tmpfs | 78 | 3.1 to 5.8 ms | 3.2 to 5.3 ms | 0.20 to 0.23 ms |
 | 1,000 | Disk | 81 | 4.0 to 4.8 ms | 3.6 to 4.9 ms | 0.39 to 0.41 ms |
 
