@@ -44,7 +44,7 @@ Its EIP-712 code ignores unknown domain fields and a declared `EIP712Domain`, an
 
 ## Measurements
 
-`benches/cosigning.rs` in the dev profile, on 3 cores of a shared machine; 3 rounds each. No release build and no idle machine was measured.
+`benches/cosigning.rs` in the dev profile, on 3 cores of a shared machine; 3 rounds each. The last row is from 9 rounds on an idle machine with 32 cores.
 
 | Requests/s | Ledger | Load average | Co-signature p50 | Added to a signature's p50 | CPU per request |
 |---|---|---|---|---|---|
