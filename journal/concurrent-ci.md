@@ -44,6 +44,7 @@ Each pair is one run before and one after, under different loads.
 The critical path is the build, and then `cargo test`, which runs its executables in turn and waits for the slowest test of each.
 The parts above gave an estimate of 4 + 9 minutes, and `.ci/install` seemed the second-longest path. That was wrong. From a clean checkout at a load of 50 to 110,
 the build took 280 s and `cargo test` 360 s, but the two release builds of `.ci/install`, which get only idle time, ended after 1,008 s.
+On an idle machine with 32 cores, one run from a clean checkout passed in 482 s: 171 s for the build, then 309 s for `cargo test`, beside 435 s for `.ci/install`.
 A whole run without clippy used 250 CPU minutes and 4.2 GB of disk, besides the temporary builds of `.ci/install`. That is 8 minutes of 32 cores,
 and over 2 hours of 2 cores.
 
