@@ -236,7 +236,6 @@ def test_domain_declaration_with_an_unknown_type_is_refused(custodian, keys):
     assert_invalid_input(custodian, keys[0], "--typed-data", text, "types.EIP712Domain")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last value is signed")
 def test_typed_data_with_a_repeated_field_is_refused(custodian, keys):
     text = build_typed_data("uint256", 1).replace('"amount": 1', '"amount": 1, "amount": 5')
     assert_invalid_input(custodian, keys[0], "--typed-data", text, "amount")
@@ -447,6 +446,20 @@ def test_gateway_assigns_nonces_and_returns_what_people_must_approve(custodian, 
         assert call_method("anvil_setBalance", sender, "0x0")["error"]["code"] == -32601
         # The node's own accounts are not reachable.
         assert call_method("eth_sign", chain.eth.accounts[0], "0x")["error"]["code"] == -32602
+
+
+@pytest.mark.parametrize("route", ["/v1/sign", "/ethereum"])
+def test_gateway_refuses_a_repeated_field(custodian, keys, route):
+    typed_data = build_typed_data("uint256", 1).replace('"amount": 1', '"amount": 1, "amount": 5')
+    key_id, address = keys[0].key_id, chains.derive_ethereum_address(keys[0], "m")
+    body = {
+        "/v1/sign": {"accounts": [key_id], "transaction": {"typed_data": "DATA"}},
+        "/ethereum": {"id": 1, "method": "eth_signTypedData_v4", "params": [address, "DATA"]},
+    }[route]
+    with custodian.start_gateway("--ethereum-account", key_id) as (url, token):
+        text = json.dumps(body).replace('"DATA"', typed_data)
+        answer = requests.post(url + route, data=text, auth=("", token)).json()
+    assert 'duplicate field "amount"' in answer["error"]["message"]
 
 
 def test_gateway_does_not_spend_from_accounts_of_its_ethereum_node(custodian, chain):

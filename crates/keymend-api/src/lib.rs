@@ -18,7 +18,7 @@ mod text;
 mod transfer;
 
 pub use cosignature::{COSIGNATURE_HEADER, PreparedBatch, format_cosignatures, parse_cosignatures};
-pub use decode::{decode_json, decode_query};
+pub use decode::{decode_free_form_json, decode_json, decode_query};
 pub use dial::{LookupError, PendingLookup, Resolver, connect_first};
 pub use environment::{Environment, Socket};
 pub use file::{

@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, Method, StatusCode};
-use keymend_api::decode_json;
+use keymend_api::decode_free_form_json;
 use keymend_client::{ErrorCode, Namespace};
 use keymend_http::{Request, Response, build_json_response, read_body};
 use keymend_types::api::RequestError;
@@ -86,7 +86,9 @@ impl TokenApi {
         }
         let body = read_body(body, MAX_BODY_BYTES).await.map_err(Error::InvalidInput)?;
         match head.uri.path() {
-            SIGN_ROUTE => self.wallet.execute_request(decode_json(&body)?, Some(namespace)).await,
+            SIGN_ROUTE => {
+                self.wallet.execute_request(decode_free_form_json(&body)?, Some(namespace)).await
+            }
             _ => Ok(self.ethereum_rpc.answer_body(&self.wallet, &body).await),
         }
     }

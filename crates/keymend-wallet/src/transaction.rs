@@ -6,7 +6,7 @@ use alloy_primitives::Address;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use keymend_api::{decode_json, parse_hex};
+use keymend_api::{decode_free_form_json, decode_json, parse_hex};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::Value;
@@ -82,17 +82,18 @@ impl Transaction {
             Ok(bytes) => Ok(Bytes::from(bytes)),
             Err(error) => Err(reject_field(format, format_args!("expected base64: {error}"))),
         };
-        let read_json = || serde_json::from_str(read_text()?).map_err(|e| reject_field(format, e));
         Ok(match format {
             TransactionFormat::EthereumTransaction if read_text()?.starts_with('{') => {
-                // Unlike a `Value`, the request refuses a repeated field.
                 let request = decode_json::<EthereumRequest>(content);
                 request.map_err(|error| reject_field(format, error))?.build_transaction()?
             }
             TransactionFormat::EthereumTransaction => {
                 Self::Ethereum { unsigned: decode_hex(&read_digits()?)?, from: None }
             }
-            TransactionFormat::TypedData => Self::TypedData(read_json()?),
+            TransactionFormat::TypedData => Self::TypedData(
+                decode_free_form_json(read_text()?.as_bytes())
+                    .map_err(|error| reject_field(format, error))?,
+            ),
             TransactionFormat::PersonalMessage => Self::PersonalMessage(content.to_vec().into()),
             TransactionFormat::Psbt if content.starts_with(PSBT_MAGIC) => {
                 Self::Psbt(content.to_vec().into())

@@ -6,7 +6,7 @@ mod node;
 use alloy_primitives::Address;
 use error::{INVALID_PARAMS, INVALID_REQUEST, METHOD_NOT_FOUND, PARSE_ERROR, Result, RpcError};
 use futures_util::future::join_all;
-use keymend_api::{decode_json, quote_value};
+use keymend_api::{decode_free_form_json, quote_value};
 use keymend_client::Namespace;
 use keymend_wallet::ethereum::{EthereumRequest, derive_address, parse_address};
 use keymend_wallet::{Account, Endpoint, Transaction, TransactionFormat, Wallet};
@@ -89,7 +89,7 @@ impl EthereumRpc {
             };
             build_answer(&call["id"], result)
         };
-        match decode_json(body) {
+        match decode_free_form_json(body) {
             Ok(Value::Array(calls)) if (1..=MAX_BATCH_SIZE).contains(&calls.len()) => {
                 join_all(calls.into_iter().map(answer_call).collect::<Vec<_>>()).await.into()
             }
