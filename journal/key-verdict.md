@@ -54,6 +54,10 @@ The changes only add keys at risk, except for isolated nodes.
 
 - A key without a certificate counts if 3 holders, or all that answer, have failed to repair it. It then gets the same verdict as any other key, so 3 live shares clear it.
   The early return from the statuses stays, so an ordinary replacement inspects nothing, however many creations are in flight.
+- A node with an unrecoverable key counted as unheard. Once the catalog made 4 restored holders report one, they and any dead node could be the 5 holders of an unknown key, so every replacement was refused.
+  Such nodes now count as heard if every inspected node has its shares or a finished round, and the unheard ones are no majority of a cell. Argument: by K4, each of them then has a task for every key with a row.
+  The holders of an overlooked key that answer are all among them, so they all report it as missing, and the first rule counts it. If none answers, the 5 are still unheard.
+  Dropping the condition of a majority would be weaker than before: in a cell of 7, 4 restored nodes outvote the row of a key whose fifth holder is the dead node.
 - `can-stop` and `cluster status` treat a node without any link like a dead one, unless a key could then have no holder that answers. A node that reported no counts while isolated was rejected:
   the last survivor of a cell cannot tell itself from such a node, and its counts raise the alert. The metrics therefore still count an isolated node's keys twice.
 - A drained node that cannot erase still blocks a retirement, since it alone may know a key. The blocker now names the cause and the remedy.

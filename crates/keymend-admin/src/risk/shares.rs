@@ -74,7 +74,15 @@ pub async fn assess_share_risk(
     let is_affected =
         |key: &KeyReport| !list_possible_holders(&state, key.key_id).is_disjoint(fenced);
     let candidates = inspect_nodes(client, cluster_status, &members, &filter, is_affected).await?;
-    let unheard = &members - &(&intact & &candidates.keys().copied().collect());
+    let inspected: BTreeSet<_> = candidates.keys().copied().collect();
+    let mut unheard = &members - &(&intact & &inspected);
+    // K4: nodes that have lost keys name all of them, if the rest of the cell has told them its rows.
+    let informed_by_catalog = cluster_status.select_nodes(&unfenced, |status| {
+        has_its_shares(status, &state) && !status.recovery.is_catalog_unchecked
+    });
+    if inspected.is_subset(&(&intact | &informed_by_catalog)) && !has_majority(&state, &unheard) {
+        unheard = &members - &inspected;
+    }
     risk.summary.may_overlook_keys = count_placeable_holders(&state, &unheard) == HOLDER_COUNT;
     let client_record = client_key.and_then(|key| state.get_clients().get(&key));
     let receives_records =
@@ -121,6 +129,15 @@ fn has_its_shares(status: &NodeStatus, state: &ClusterState) -> bool {
     (status.recovery.is_complete && status.has_original_store())
         || (status.recovery.has_settled_shares
             && count_placeable_holders(state, &unheard_peers) < THRESHOLD)
+}
+
+/// Returns whether `node_ids` are a majority of a cell.
+fn has_majority(state: &ClusterState, node_ids: &BTreeSet<NodeId>) -> bool {
+    let mut cells = state.get_active_layouts().flat_map(|placement| &placement.get_layout().cells);
+    cells.any(|cell| {
+        let members = cell.members.iter().filter(|member| node_ids.contains(&member.node_id));
+        2 * members.count() > cell.members.len()
+    })
 }
 
 fn list_possible_holders(state: &ClusterState, key_id: KeyId) -> BTreeSet<NodeId> {

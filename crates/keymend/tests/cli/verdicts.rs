@@ -4,7 +4,8 @@ use std::fs;
 use std::process::Stdio;
 
 use keymend_protocol::{KeyId, NodeId};
-use serde_json::json;
+use keymend_testbed::LocalCluster;
+use serde_json::{Value, json};
 
 use crate::process::{NodeProcess, RUN_NODE};
 use crate::support::{APPROVAL, Workspace, wait_until};
@@ -150,10 +151,11 @@ fn build_approval(workspace: &Workspace, node_id: NodeId) -> String {
     format!("node approve {node_id} --public-key {public_key} --skip-host-check --dry-run")
 }
 
-/// T8, R10: only the catalogs of the other nodes and the silent holder know the key.
-#[tokio::test(flavor = "multi_thread")]
-async fn guards_and_listing_name_a_key_whose_answering_holders_are_restored() {
-    let (workspace, cluster) = Workspace::start_with_backup(12).await;
+/// Creates a key after a backup of every share file, and stops its holders once all nodes have its row.
+async fn stop_holders_of_new_key(
+    workspace: &Workspace,
+    cluster: &LocalCluster,
+) -> (String, [NodeId; 5]) {
     let get_path = |node_id, name: &str| workspace.get_path(&format!("node-{node_id}/{name}"));
     for node_id in cluster.get_node_ids() {
         fs::copy(get_path(node_id, "data/shares"), get_path(node_id, "backup")).unwrap();
@@ -170,11 +172,48 @@ async fn guards_and_listing_name_a_key_whose_answering_holders_are_restored() {
     for node_id in holders {
         cluster.kill_node(node_id).await.unwrap();
     }
-    let [restored @ .., silent] = holders;
-    let restore_node = async |node_id| {
-        fs::copy(get_path(node_id, "backup"), get_path(node_id, "data/shares")).unwrap();
-        cluster.restart_node(node_id).await.unwrap();
-    };
+    (key_id, holders)
+}
+
+async fn restore_share_file(workspace: &Workspace, cluster: &LocalCluster, node_id: NodeId) {
+    let get_path = |name: &str| workspace.get_path(&format!("node-{node_id}/{name}"));
+    fs::copy(get_path("backup"), get_path("data/shares")).unwrap();
+    cluster.restart_node(node_id).await.unwrap();
+}
+
+/// T8: the restored nodes have learned all their keys from the catalog.
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_key_blocks_no_replacement_of_another_node() {
+    let (workspace, cluster) = Workspace::start_with_backup(12).await;
+    let (key_id, holders) = stop_holders_of_new_key(&workspace, &cluster).await;
+    for node_id in holders {
+        restore_share_file(&workspace, &cluster, node_id).await;
+    }
+    wait_until("each holder reports the key, and has finished its round", || {
+        holders.iter().all(|node_id| {
+            let command = format!("node status {node_id} --json");
+            let output = workspace.build_command(&command).output().unwrap();
+            let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            let recovery = &status["recovery"];
+            recovery["unrecoverable"].as_u64() > Some(0)
+                && recovery["is_complete"] == true
+                && recovery["is_catalog_unchecked"] != true
+        })
+    });
+    let other_id = cluster.get_node_ids().into_iter().find(|id| !holders.contains(id)).unwrap();
+    cluster.kill_node(other_id).await.unwrap();
+    let approval = build_approval(&workspace, other_id);
+    workspace.run_command(&approval);
+    let approval = approval.replacen(&other_id.to_string(), &holders[0].to_string(), 1);
+    workspace.expect_error(1, &format!("{approval} --fence-running"), &key_id);
+}
+
+/// T8, R10: only the catalogs of the other nodes and the silent holder know the key.
+#[tokio::test(flavor = "multi_thread")]
+async fn guards_and_listing_name_a_key_whose_answering_holders_are_restored() {
+    let (workspace, cluster) = Workspace::start_with_backup(12).await;
+    let (key_id, [restored @ .., silent]) = stop_holders_of_new_key(&workspace, &cluster).await;
+    let restore_node = async |node_id| restore_share_file(&workspace, &cluster, node_id).await;
     let wait_for_key_id = |command: &str, exit_code| {
         wait_until(&format!("`{command}` names the key"), || {
             let output = workspace.build_command(command).output().unwrap();
