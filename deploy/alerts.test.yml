@@ -9,10 +9,12 @@ tests:
         values: 1x10 0x10
       - series: 'keymend_ready{job="keymend", instance="n1"}'
         values: 1x10 0x10
-      - series: 'keymend_keys_by_holder_count{job="keymend", instance="n1", holders="3"}'
+      - series: 'keymend_keys_by_holder_count{job="keymend", instance="n1", holders="3", minority="false"}'
         values: 0x10 7x10
-      - series: 'keymend_keys_by_holder_count{job="keymend", instance="n1", holders="4"}'
+      - series: 'keymend_keys_by_holder_count{job="keymend", instance="n1", holders="4", minority="false"}'
         values: 90x21
+      - series: 'keymend_keys_by_holder_count{job="keymend", instance="n2", holders="1", minority="true"}'
+        values: _x11 97x10
       - series: 'keymend_recovery_keys{job="keymend", instance="n1", state="unrecoverable"}'
         values: 0x10 2x10
       - series: 'keymend_recovery_complete{job="keymend", instance="n1"}'
@@ -87,6 +89,14 @@ tests:
           - exp_labels: { job: keymend, severity: critical }
             exp_annotations:
               summary: "7 keys have 3 or fewer live, verified holders."
+              runbook: docs/runbook.md#a-node-is-down
+      - { alertname: KeymendNodesInMinority, eval_time: 5m, exp_alerts: [] }
+      - alertname: KeymendNodesInMinority
+        eval_time: 10m30s
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical }
+            exp_annotations:
+              summary: "1 nodes reach at most half of their cell. If the other nodes are down, keys have stopped signing."
               runbook: docs/runbook.md#a-node-is-down
       - { alertname: KeymendKeysUnrecoverable, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendKeysUnrecoverable

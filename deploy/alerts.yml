@@ -92,11 +92,19 @@ groups:
           summary: "{{ $labels.instance }} cannot open new connections with {{ $value }} peers. Restart no node until it can."
 
       - alert: KeymendKeysWithoutSpareHolder
-        expr: sum by (job) (keymend_keys_by_holder_count{holders=~"[0-3]"}) > 0
+        expr: sum by (job) (keymend_keys_by_holder_count{holders=~"[0-3]", minority!="true"}) > 0
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} keys have 3 or fewer live, verified holders."
+          runbook: docs/runbook.md#a-node-is-down
+
+      - alert: KeymendNodesInMinority
+        expr: count by (job) (sum by (job, instance) (keymend_keys_by_holder_count{minority="true"})) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} nodes reach at most half of their cell. If the other nodes are down, keys have stopped signing."
           runbook: docs/runbook.md#a-node-is-down
 
       - alert: KeymendKeysUnrecoverable

@@ -59,7 +59,9 @@ The changes only add keys at risk, except for isolated nodes.
   The holders of an overlooked key that answer are all among them, so they all report it as missing, and the first rule counts it. If none answers, the 5 are still unheard.
   Dropping the condition of a majority would be weaker than before: in a cell of 7, 4 restored nodes outvote the row of a key whose fifth holder is the dead node.
 - `can-stop` and `cluster status` treat a node without any link like a dead one, unless a key could then have no holder that answers. A node that reported no counts while isolated was rejected:
-  the last survivor of a cell cannot tell itself from such a node, and its counts raise the alert. The metrics therefore still count an isolated node's keys twice.
+  the last survivor of a cell cannot tell itself from such a node, and its counts raise the alert. The metrics instead label the counts of a node that reaches at most half of its cell, which also covers a cut zone.
+  A separate metric was rejected, because existing alert rules would then miss the last survivor. Two nodes that lack only their own link still both count a key. One of them could defer to the other if peers reported their links,
+  but it would not know whether that one is recovering, so a key could be in no count, and 2 corrupt peers must not suppress an alert.
 - A drained node that cannot erase still blocks a retirement, since it alone may know a key. The blocker now names the cause and the remedy.
 
 ## Changed tests

@@ -251,7 +251,14 @@ fn register_status_metrics(registry: &mut Registry, status: &NodeStatus) {
         let counts = zones.iter().map(|(zone, counts)| (zone.to_string(), counts[index]));
         registry.register(name, help, create_gauges("zone", counts));
     }
-    let gauges = create_gauges("holders", keys.by_holder_count.into_iter().enumerate());
+    let gauges = Family::<_, Gauge>::default();
+    for (holder_count, key_count) in keys.by_holder_count.into_iter().enumerate() {
+        let labels = [
+            ("holders", holder_count.to_string()),
+            ("minority", status.is_in_minority().to_string()),
+        ];
+        gauges.get_or_create(&labels).set(key_count as i64);
+    }
     registry.register("keys_by_holder_count", "Keys by live, verified holders", gauges);
     let recovery_counts = [
         ("repaired", recovery.repaired),

@@ -256,18 +256,22 @@ fn share_proof_holds_only_for_its_holder_challenge_and_versions() {
     );
 }
 
-mod known_issues {
-    use super::*;
-
-    /// R10: the node cannot tell itself from the last survivor, whose counts must raise an alert.
-    #[test]
-    #[should_panic(expected = "known issue: the metrics count an isolated node's keys twice")]
-    fn counts_of_all_nodes_add_up_beside_an_isolated_one() {
-        let (mut cluster, _, _, [isolated, ..]) = start_with_key(5);
-        cluster.partition_nodes(&[isolated]);
+/// R10: one side of a partition is a majority, and the other still reports its counts.
+#[test]
+fn counts_outside_a_minority_add_up_during_a_partition() {
+    for minority_count in [1, 2] {
+        let (mut cluster, _, _, holders) = start_with_key(5);
+        cluster.partition_nodes(&holders[..minority_count]);
         cluster.run_for(10 * SECOND);
-        let statuses = cluster.list_nodes().into_iter().map(|id| cluster.get_node(id).get_status());
-        let key_count: usize = statuses.flat_map(|status| status.keys.by_holder_count).sum();
-        assert!(key_count == 1, "known issue: the metrics count an isolated node's keys twice");
+        for (is_in_minority, holder_count) in [(false, 5 - minority_count), (true, minority_count)]
+        {
+            let statuses = holders.map(|holder| cluster.get_node(holder).get_status());
+            let side = statuses.iter().filter(|status| status.is_in_minority() == is_in_minority);
+            let count_keys = |index: usize| {
+                side.clone().map(|status| status.keys.by_holder_count[index]).sum::<usize>()
+            };
+            let expected = std::array::from_fn(|index| usize::from(index == holder_count));
+            assert_eq!(std::array::from_fn::<_, 6, _>(count_keys), expected);
+        }
     }
 }

@@ -105,6 +105,14 @@ impl NodeStatus {
         self.incarnation == Some(1) && !self.has_lost_store
     }
 
+    /// R10: returns whether the node and its responsive peers are at most half of its cell.
+    ///
+    /// Each side of a partition counts the same keys, and at most one side is no minority.
+    pub fn is_in_minority(&self) -> bool {
+        let responsive_count = self.peers.iter().filter(|peer| peer.is_responsive).count();
+        2 * responsive_count < self.peers.len()
+    }
+
     /// Returns whether the node knows every key that it holds together with one of `peers`.
     pub fn knows_keys_of(&self, peers: &BTreeSet<NodeId>) -> bool {
         let Self { incarnation, recovery, .. } = self;
