@@ -131,7 +131,11 @@ impl Cluster {
 
     fn resolve_omitted_changes(&mut self, propose_records: impl Fn(&SignedChange) -> Vec<Record>) {
         let omitted = self.operators.state.list_omitted_changes();
-        for records in omitted.map(|(_, change)| propose_records(change)).collect::<Vec<_>>() {
+        let mut decisions: Vec<_> = omitted.map(|(_, change)| propose_records(change)).collect();
+        // T11: the members of an adopted layout can vote only if their approvals are valid again.
+        let is_approval = |record: &Record| matches!(record, Record::Incarnation(_));
+        decisions.sort_by_key(|records| !records.iter().any(is_approval));
+        for records in decisions {
             self.publish_records(records);
         }
     }

@@ -28,6 +28,7 @@ mod moves;
 mod names;
 mod omission_spread;
 mod omissions;
+mod omitted_voters;
 mod ordered_versions;
 mod peer_access;
 mod proposals;

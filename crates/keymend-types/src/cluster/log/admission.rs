@@ -49,6 +49,18 @@ impl Record {
     }
 }
 
+/// Returns the pending replacements among `changes` whose keys have signed one of `entries`.
+fn select_voter_approvals(entries: &NewEntries<'_>, changes: &[SignedChange]) -> Vec<SignedChange> {
+    let votes = entries.values().flat_map(|(_, signed)| &signed.approvals);
+    let keys: BTreeSet<_> = votes.map(|vote| vote.operator).collect();
+    let approves_voter = |record: &Record| matches!(record, Record::Incarnation(approval) if keys.contains(&approval.public_key));
+    let is_selected = |change: Change| {
+        change.is_pending_kind() && change.get_records().iter().any(approves_voter)
+    };
+    let changes = changes.iter().filter(|_| !keys.is_empty());
+    changes.filter(|signed| signed.parse_body().is_ok_and(is_selected)).cloned().collect()
+}
+
 impl ClusterState {
     /// Applies the certified entries among `items` with their changes, and passes the other changes
     /// that `admission` allows to `merge_uncommitted`.
@@ -84,7 +96,12 @@ impl ClusterState {
                     Err(error) => refused.push((*digest, error)),
                 }
             }
-            let merged = merge_uncommitted(self, &admitted);
+            // T11: the voters come first, because an uncommitted rotation can omit their approvals.
+            let approvals = select_voter_approvals(&entries, &admitted);
+            let merged = (!approvals.is_empty())
+                .then(|| merge_uncommitted(self, &approvals))
+                .filter(|merged| !merged.accepted.is_empty())
+                .unwrap_or_else(|| merge_uncommitted(self, &admitted));
             let is_last = entries.is_empty() || merged.accepted.is_empty();
             outcome.accepted.extend(merged.accepted);
             if is_last {
