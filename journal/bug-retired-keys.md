@@ -16,4 +16,4 @@ The expected failure is `node_that_missed_the_rotation_takes_no_approval_of_reti
 
 With the incarnation keys of a name's 5 holders in an earlier layout, an adversary signs a certificate for a key of its own, and 3 of those nodes reshare it. The
 new holders see exactly what they see when 3 honest former holders bring back a salvaged key, which they must accept. The attack needs 3 corrupt nodes of one
-holder set, which is beyond the threshold: the same nodes would know any key that had been created there under that name. The expected failure is `former_holders_attach_no_foreign_key_to_a_name`.
+holder set, which is beyond the threshold: the same nodes would know any key that had been created there under that name. The catalog has since [closed this](retired-names.md).

@@ -38,8 +38,10 @@ Nothing proves an unresolved key ID, so one corrupt node could make every listin
 A task without a certificate is named, or the scan is refused. A key whose only share is on the unheard peer is covered by `may_overlook_keys`, which a partial scan sets whenever a peer is unheard.
 A page then needs another holder of each key that is neither silent nor so marked, as beside replacements.
 Beside 3 restored holders with blocked repairs, a fourth restored holder that lacks no share vouches for a silent fifth, and no holder can tell it from the survivor of a lost key.
-Every scan therefore needs a finished round of the catalog. In a cell of 12, the fourth holder then misses a share too, and the listing fails as before. In a cell of 5, the 4 are a majority, which is the catalog's limit:
-that key is omitted, and the listing is incomplete only because of the blocked one.
+Every scan therefore needs a finished round of the catalog. In a cell of 12, the fourth holder then misses a share too, and the listing fails as before. In a cell of 5, the 4 are a majority, which is the catalog's limit.
+The first version accepted that: it omitted the key, and a listing of another namespace looked complete. Each answer now says whether its sender lacks a share that it once had, beside an unheard peer.
+One such answer bars all partial scans, so the listing fails as it did before them. Ignoring only that node's scan was not enough, since 2 replacements beside it still make a page.
+The bar holds in large cells too, because nothing shows how many nodes the restore has included. Replacements alone are no evidence of a restore, and still give a page.
 
 ## Reads
 

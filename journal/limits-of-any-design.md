@@ -25,4 +25,4 @@ Each test asserts the limit, so it fails if the behaviour changes.
 ## Not such a limit
 
 Three retired nodes with the keys of all 5 former holders can attach a foreign key to a name (`former_holders_attach_no_foreign_key_to_a_name`). Its bytes equal those of a key that was restored
-to a retired layout, but a further witness tells them apart: a key from a retired layout could need a record of its existence on the current nodes, or an operator's approval. It stays a known issue.
+to a retired layout, but a further witness tells them apart: a key from a retired layout could need a record of its existence on the current nodes, or an operator's approval. [That is the rule now](retired-names.md).

@@ -493,7 +493,9 @@ impl Node {
             }
             Event::CatalogRoundChanged => self.health.announce_condition(context, reconciler),
             Event::KeyStateChanged(key_id) => {
-                if let Some(lost) = reconciler.find_lost_record(&key_id) {
+                if let Some(lost) = reconciler.find_lost_record(&key_id)
+                    && !reconciler.is_record_unattested(context, &lost.record)
+                {
                     self.catalog.record_version(&lost.record);
                 }
                 self.health.update_superseded_key(context, reconciler, key_id)

@@ -279,6 +279,10 @@ impl Lifecycle {
             }
             Purpose::Reshare(resharing) => {
                 check_parent_active(&resharing.parent, &context.cluster)?;
+                if reconciler.is_record_unattested(context, &resharing.parent.record) {
+                    let problem = format!("only a retired layout has the named key_id {key_id}");
+                    return Err(create_version_conflict(problem));
+                }
                 // L2: the dealers can have released an unsettled creation since they dealt.
                 let mut versions = [&resharing.parent].into_iter().chain(&resharing.highest);
                 let has_settled = versions

@@ -91,15 +91,17 @@ pub(super) fn check_seed_of_erased_key(
     Ok(())
 }
 
-/// K5: refuses a new key for a `seed` that has a row, or for a name that may have one.
+/// K5: refuses a new key for a `seed` that has a row or awaits one, or for a name that may have one.
 pub(super) fn check_seed_uncatalogued(
     context: &Context,
     reconciler: &Reconciler,
     (seed, is_named): (Seed, bool),
     retried: Option<KeyId>,
 ) -> Result<(), RequestError> {
-    let has_row =
-        |key_id: &KeyId| Some(*key_id) != retried && reconciler.find_row(key_id).is_some();
+    let has_row = |key_id: &KeyId| {
+        Some(*key_id) != retried
+            && (reconciler.find_row(key_id).is_some() || reconciler.awaits_attestation(key_id))
+    };
     let key_ids = reconciler.list_task_keys(*get_key_range(seed).start());
     let (code, message) = match key_ids.take_while(|key_id| key_id.get_seed() == seed).find(has_row)
     {

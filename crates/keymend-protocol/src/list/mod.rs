@@ -28,7 +28,7 @@ use self::candidates::{Candidate, Candidates};
 pub use self::poll::Holding;
 use self::poll::Polls;
 pub use self::scan::Scan;
-use self::scan::scan_keys;
+use self::scan::{may_be_restored, scan_keys};
 use crate::api::{
     ErrorCode, MAX_PAGE_SIZE, Operation, Request, RequestError, WaitList, WaitReason,
 };
@@ -68,6 +68,8 @@ pub enum ListMessage {
         listing_id: u64,
         /// `None` if the sender refuses, or may lack keys that it should hold.
         scan: Option<Scan>,
+        /// Whether the sender's store has lacked a share that it once had, beside an unheard peer.
+        may_be_restored: bool,
     },
     /// Asks what the receiver has of some keys.
     HoldingRequest {
@@ -114,6 +116,8 @@ struct Listing {
     uninformed: BTreeSet<NodeId>,
     /// The nodes whose scan is partial or has an unverifiable key, with their unresolved keys.
     partial_scans: BTreeMap<NodeId, Vec<KeyId>>,
+    /// Whether a node has reported `may_be_restored`.
+    has_restored_node: bool,
     candidates: Candidates,
     /// The layouts that were active at the start.
     layouts: Vec<LayoutId>,
@@ -183,7 +187,8 @@ impl Listing {
         if frontier.is_some() {
             self.partial_scans.clear();
         }
-        frontier.or_else(|| self.find_frontier(context, true))
+        // S7: a node that was restored with it may lack only keys of the silent one, and notice nothing.
+        frontier.or_else(|| self.find_frontier(context, true).filter(|_| !self.has_restored_node))
     }
 
     /// Returns the highest frontier up to which at least 3 holders of every key have reported.
@@ -247,10 +252,12 @@ impl Listings {
         match message {
             ListMessage::ScanRequest { listing_id, request, cursor, max_key_count } => {
                 let scan = scan_keys(context, reconciler, &request, cursor, max_key_count);
-                context.send_message(sender, ListMessage::ScanResponse { listing_id, scan });
+                let may_be_restored = may_be_restored(context, reconciler, scan.as_ref());
+                let response = ListMessage::ScanResponse { listing_id, scan, may_be_restored };
+                context.send_message(sender, response);
             }
-            ListMessage::ScanResponse { listing_id, scan } => {
-                self.merge_scan(context, sender, listing_id, scan);
+            ListMessage::ScanResponse { listing_id, scan, may_be_restored } => {
+                self.merge_scan(context, sender, listing_id, scan, may_be_restored);
             }
             ListMessage::HoldingRequest { poll_id, key_ids } => {
                 let holdings = (key_ids.into_iter().take(MAX_PAGE_SIZE as usize))
@@ -307,6 +314,7 @@ impl Listings {
             frontiers: BTreeMap::new(),
             uninformed: BTreeSet::new(),
             partial_scans: BTreeMap::new(),
+            has_restored_node: false,
             candidates: Candidates::default(),
             layouts: context
                 .cluster
@@ -326,11 +334,13 @@ impl Listings {
         sender: NodeId,
         listing_id: u64,
         scan: Option<Scan>,
+        may_be_restored: bool,
     ) {
         let Some(listing) = self.open.get_mut(&listing_id) else { return };
         if !listing.awaited.remove(&sender) {
             return;
         }
+        listing.has_restored_node |= may_be_restored;
         let is_valid = scan.is_none_or(|scan| {
             listing.add_scan(&context.cluster, sender, scan, context.limits.listing_keys_per_scan)
         });

@@ -31,6 +31,17 @@ fn find_settled_record(entry: &KeyEntry) -> Option<CertifiedRecord> {
     entry.get_settled().and_then(HeldVersion::to_certified).or_else(|| entry.successor.clone())
 }
 
+/// R8: returns whether this node has evidence that its store is outdated, and has an unheard peer.
+pub(super) fn may_be_restored(
+    context: &Context,
+    reconciler: &Reconciler,
+    scan: Option<&Scan>,
+) -> bool {
+    reconciler.has_had_all_shares(context)
+        && reconciler.list_unheard_peers(context).next().is_some()
+        && (scan.is_none_or(|scan| scan.is_partial) || reconciler.may_overlook_keys(context))
+}
+
 /// Returns `None` if this node refuses `request`, or may lack a key that it cannot name.
 pub(super) fn scan_keys(
     context: &mut Context,

@@ -49,6 +49,12 @@ impl Reconciler {
         }
     }
 
+    /// S7: returns whether a missing share shows a restore, because this is no unfinished replacement.
+    pub(crate) fn has_had_all_shares(&self, context: &Context) -> bool {
+        self.tracker.has_learned_all_keys(is_first_incarnation(context))
+            || self.tracker.has_lost_store()
+    }
+
     pub(super) fn update_completeness(&mut self, context: &mut Context) {
         let has_inherited = self.has_inherited_inventory(context);
         if has_inherited && !self.has_original_store(context) {

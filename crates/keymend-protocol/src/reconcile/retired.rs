@@ -5,10 +5,30 @@ use keymend_crypto::THRESHOLD;
 
 use super::task::Task;
 use super::{ReconcileMessage, Reconciler};
-use crate::key::{HeldVersion, KeyEntry};
+use crate::api::{BlockReason, KeyState};
+use crate::backlog::is_misplaced;
+use crate::cluster::KeyStatus;
+use crate::key::{HeldVersion, KeyEntry, KeyRecord};
 use crate::{Context, KeyId, NodeId};
 
+/// I4: returns whether `record` has a name and holders that no active layout has, and neither an
+/// entry of this node nor the operators confirm its key. Retired nodes can certify such a record.
+fn lacks_local_attestation(context: &Context, record: &KeyRecord) -> bool {
+    let status = context.cluster.get_key_statuses().get(&record.key_id);
+    record.descriptor.get_name().is_some()
+        && context.cluster.get_active_layouts().all(|layout| is_misplaced(record, layout))
+        && context.keys.get_latest(&record.key_id).is_none()
+        && status.is_none_or(|record| record.status != KeyStatus::Enabled)
+}
+
 impl Task {
+    /// I4: returns whether this node must store no share, forwarding record or row of the task's key.
+    pub(super) fn is_unattested(&self, context: &Context) -> bool {
+        self.row.is_none()
+            && !self.records.is_empty()
+            && self.records.values().all(|known| lacks_local_attestation(context, &known.record))
+    }
+
     /// Suggests a key in a retired layout to the holders that have only a lower version, which they
     /// then supersede, and, if it has 3 shares, to those that lack it.
     pub(super) fn announce_retired_version(&self, context: &mut Context, entry: &KeyEntry) {
@@ -40,6 +60,20 @@ impl Task {
 }
 
 impl Reconciler {
+    /// I4: returns whether only the certificate of `record` shows that its key is this cluster's.
+    pub(crate) fn is_record_unattested(&self, context: &Context, record: &KeyRecord) -> bool {
+        lacks_local_attestation(context, record)
+            && self.tasks.get(&record.key_id).is_none_or(|task| {
+                task.row.is_none() && (task.records.is_empty() || task.is_unattested(context))
+            })
+    }
+
+    /// Returns whether the task of `key_id` waits for a row, or for the operators to enable the key.
+    pub(crate) fn awaits_attestation(&self, key_id: &KeyId) -> bool {
+        let blocked = KeyState::Blocked(BlockReason::KeyUnattested);
+        self.tasks.get(key_id).is_some_and(|task| task.state == blocked)
+    }
+
     /// Lets the task of `key_id` query `sender`, if a retired layout places the key there.
     pub(super) fn add_former_holder(&mut self, context: &Context, sender: NodeId, key_id: KeyId) {
         if let Some(task) = self.tasks.get_mut(&key_id)

@@ -90,10 +90,16 @@ impl Reconciler {
         }
         let gains_share = matches!(decision, Decision::Repair(_)) || !task.repairs.is_empty();
         let is_barred = gains_share && task.may_be_released(context);
+        let gains_record = matches!(decision, Decision::Finish(Outcome { successor: Some(_), .. }));
+        let is_unattested = (gains_share || gains_record) && task.is_unattested(context);
         self.update_task(key_id, |task| task.is_settled |= task.has_settled_record());
         match decision {
             _ if is_barred => {
                 self.finish_task_round(context, key_id, Some(KeyState::Pending), true)
+            }
+            _ if is_unattested => {
+                let state = KeyState::Blocked(BlockReason::KeyUnattested);
+                self.finish_task_round(context, key_id, Some(state), true)
             }
             Decision::Repair(order) => {
                 self.update_task(key_id, |task| {

@@ -21,6 +21,7 @@ impl Reconciler {
         self.is_key_missing(context, key_id)
             || self.may_have_lost_certificate(context, key_id)
             || self.find_row(key_id).is_some()
+            || self.awaits_attestation(key_id)
     }
 
     /// Returns whether this node has failed to repair its share of a settled version of `key_id`.

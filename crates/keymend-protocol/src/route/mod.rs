@@ -61,7 +61,7 @@ pub enum Answer {
     Absent,
     /// The holder lacks its share, and has found the key unrecoverable (R6).
     Unrecoverable,
-    /// The holder has only a forwarding record, which names a retired layout (S7).
+    /// The holder knows the key only in a retired layout (S7).
     Unmoved,
 }
 
@@ -219,7 +219,7 @@ impl Routes {
             Answer::Absent
         } else if used_key_id.is_some_and(|key_id| reconciler.is_unrecoverable(&key_id)) {
             Answer::Unrecoverable
-        } else if is_key_unmoved(context, &request) {
+        } else if is_key_unmoved(context, reconciler, &request) {
             Answer::Unmoved
         } else if is_creation_blocked(reconciler, &request) {
             // L2: at most 2 holders have an abandoned creation, and its conflict needs 3 votes.
@@ -249,13 +249,16 @@ fn is_seed_absent(context: &Context, reconciler: &Reconciler, seed: Seed) -> boo
 }
 
 /// S7: returns whether this node forwards the key of `request` to a retired layout.
-fn is_key_unmoved(context: &Context, request: &Request) -> bool {
+fn is_key_unmoved(context: &Context, reconciler: &Reconciler, request: &Request) -> bool {
     let key_id = match &request.item.operation {
         Operation::GetNamedKey { namespace, name } => {
             context.keys.find_by_seed(name.derive_seed(*namespace), None)
         }
         operation => operation.get_key_id().copied(),
     };
+    if key_id.is_some_and(|key_id| reconciler.awaits_attestation(&key_id)) {
+        return true;
+    }
     let successor = key_id.and_then(|key_id| context.keys.get_entry(&key_id)?.successor.as_ref());
     successor.is_some_and(|successor| {
         context

@@ -36,6 +36,7 @@ mod ranges;
 mod recovery;
 mod regressions;
 mod repair;
+mod retired_names;
 mod retirement;
 mod routing;
 mod seed_reuse;

@@ -163,9 +163,10 @@ fn read_at_a_restored_node_returns_a_version_that_one_helper_has_only_committed(
 }
 
 /// R8: 3 restored holders lack the first key, and the fourth only the second, like the other 3.
+/// One of the 3 is evidence enough, so the other 2 can be replacements.
 #[test]
 fn restored_holder_without_a_missing_share_completes_no_listing() {
-    for node_count in [5, 12] {
+    for (node_count, replaced_count) in [(5, 0), (5, 2), (12, 0)] {
         let mut cluster = Cluster::with_node_count(node_count);
         let layout = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
         let first_request = cluster.create_key_request(Scheme::Ed25519);
@@ -186,15 +187,15 @@ fn restored_holder_without_a_missing_share_completes_no_listing() {
         cluster.run_for(5 * SECOND);
         holders.into_iter().for_each(|node_id| cluster.crash_node(node_id));
         backups.iter().for_each(|(node_id, backup)| cluster.restore_disk(*node_id, backup));
+        replace_nodes(&mut cluster, &outdated[..replaced_count]);
         cluster.run_for(20 * SECOND);
-        let cursor = Default::default();
-        let request =
-            cluster.create_request(Operation::ListKeys { namespace: None, cursor, limit: 100 });
         // Among 5 nodes, the restored ones are a majority, and deny the second key's row.
-        match (node_count, cluster.execute_request(fourth, request)) {
-            (5, Ok(Response::KeyPage(page))) => assert_eq!(list_statuses(&page), [Undetermined]),
-            (12, Err(error)) => assert_eq!(error.code, ErrorCode::Unavailable),
-            outcome => panic!("{outcome:?}"),
+        for namespace in [None, Some("other".parse().unwrap())] {
+            let cursor = Default::default();
+            let request =
+                cluster.create_request(Operation::ListKeys { namespace, cursor, limit: 100 });
+            let result = cluster.execute_request(fourth, request).map_err(|error| error.code);
+            assert_eq!(result, Err(ErrorCode::Unavailable), "{node_count} {replaced_count}");
         }
     }
 }

@@ -478,6 +478,8 @@ pub enum BlockReason {
     CommitmentCheckFailed,
     /// The store failed to write the share.
     WriteFailed,
+    /// Only a retired layout shows this named key, and the catalog lacks it. The operators must enable it.
+    KeyUnattested,
     /// A value that only a later release knows (C3).
     Unknown,
 }

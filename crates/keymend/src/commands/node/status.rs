@@ -137,6 +137,10 @@ pub fn describe_block_reason(reason: BlockReason) -> String {
     match reason {
         BlockReason::HolderUnreachable(node_id) => format!("holder {node_id} is unreachable"),
         BlockReason::VersionLacksHelpers => "fewer than 3 holders have the version".into(),
+        BlockReason::KeyUnattested => {
+            "only a retired layout has this named key; if it is yours, run `keymend key enable`"
+                .into()
+        }
         BlockReason::HelperRefused(node_id) => format!("helper {node_id} refused"),
         BlockReason::CommitmentCheckFailed => "the commitment check failed".into(),
         BlockReason::Unknown => "a reason that is unknown to this release".into(),
