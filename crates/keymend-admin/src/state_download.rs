@@ -1,6 +1,7 @@
 //! The download of the cluster states that the nodes report (T3, T6).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use futures_util::future::join_all;
 use keymend_client::Client;
@@ -22,6 +23,8 @@ pub struct StateDownloads {
     /// The error of each node that answered the status query, and whose changes are unknown.
     pub errors: BTreeMap<NodeId, String>,
     finished: BTreeSet<Resource>,
+    /// The part of `changes` that has exactly this digest.
+    state_ranges: BTreeMap<StateDigest, Range<usize>>,
 }
 
 /// What a status announces.
@@ -35,6 +38,8 @@ enum Resource {
 #[derive(Default)]
 struct Download {
     changes: Vec<SignedChange>,
+    /// How many of the last `changes` form the answer that has the announced digests.
+    exact_count: usize,
     errors: BTreeMap<NodeId, String>,
 }
 
@@ -58,12 +63,38 @@ impl StateDownloads {
         self.errors.clear();
         for (resource, download) in sources.keys().zip(join_all(downloads).await) {
             match resource {
-                Resource::State(_) => self.changes.extend(download.changes),
+                Resource::State(digest) => {
+                    self.changes.extend(download.changes);
+                    let end = self.changes.len();
+                    self.state_ranges.insert(*digest, end - download.exact_count..end);
+                }
                 Resource::Omissions(_) => self.omitted_changes.extend(download.changes),
             }
             self.finished.extend(download.errors.is_empty().then(|| resource.clone()));
             self.errors.extend(download.errors);
         }
+    }
+
+    /// T10: returns the changes that at least 3 of `statuses` announce, and so an honest node.
+    pub fn list_attested_changes(
+        &self,
+        statuses: &BTreeMap<NodeId, NodeStatus>,
+    ) -> Vec<SignedChange> {
+        let mut reports = BTreeMap::new();
+        for (digest, range) in &self.state_ranges {
+            let nodes = statuses.values().filter(|status| status.stored_state_digest == *digest);
+            let (node_count, changes) = (nodes.count(), self.changes[range.clone()].iter());
+            // An answer can repeat a change.
+            let distinct = changes.map(|signed| (signed.compute_digest(), signed));
+            for (change_digest, signed) in BTreeMap::from_iter(distinct) {
+                let (count, copies) = reports.entry(change_digest).or_insert((0, Vec::new()));
+                *count += node_count;
+                // A digest covers no approvals, so a corrupt node's copy can be invalid.
+                copies.push(signed);
+            }
+        }
+        let attested = reports.into_values().filter(|(count, _)| *count >= THRESHOLD);
+        attested.flat_map(|(_, copies)| copies).cloned().collect()
     }
 
     /// T6: returns `state` with the restrictions that any node keeps after an omission.
@@ -99,7 +130,7 @@ impl Resource {
         let state = client.get_cluster_state();
         if *self == Self::State(state.get_digest()) {
             let changes = state.list_portable_changes();
-            return Download { changes, ..Download::default() };
+            return Download { exact_count: changes.len(), changes, ..Download::default() };
         }
         let (mut download, mut answered) = (Download::default(), Vec::new());
         let mut last_error = None;
@@ -118,6 +149,7 @@ impl Resource {
                     if is_exact && node_ids.len() >= THRESHOLD && matches!(self, Self::State(_)) {
                         client.merge_changes(&changes);
                     }
+                    download.exact_count = if is_exact { changes.len() } else { 0 };
                     download.changes.extend(changes);
                     if is_exact {
                         return download;

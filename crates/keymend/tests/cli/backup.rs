@@ -5,7 +5,7 @@ use std::path::Path;
 
 use keymend_api::ClusterFile;
 use keymend_protocol::NodeId;
-use keymend_types::cluster::Record;
+use keymend_types::cluster::{KeyStatus, Record};
 use keymend_types::encoding::{encode_value, hash_parts};
 
 use crate::commits::SYNC;
@@ -112,6 +112,34 @@ async fn export_adds_new_keys_and_those_of_a_damaged_segment() {
     assert_eq!(workspace.run_json("backup status --archive archive")["unverified_count"], 40);
     workspace.write_file("archive/receipt-2.json", workspace.read_file("archive/receipt-3.json"));
     workspace.expect_error(2, "backup status --archive archive", "not a receipt of custodian 2");
+}
+
+/// T10: a restore would otherwise take one node's word for the end of a restriction.
+#[tokio::test(flavor = "multi_thread")]
+async fn uncommitted_change_of_two_nodes_enters_no_archive() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let [key_id, other_id] = [(); 2].map(|()| workspace.run_command("key create --scheme ed25519"));
+    workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
+    workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
+    workspace.write_file("exporter.json", workspace.read_file("cluster.json"));
+    workspace
+        .run_command(&format!("key disable {other_id} --offline --allow-unconfirmed {APPROVAL}"));
+    let mut forced = workspace.load_state();
+    let enabling = forced.propose_key_status(key_id.parse().unwrap(), KeyStatus::Enabled);
+    let (change, keys) = (forced.propose_records(vec![enabling]), workspace.load_operator_keys());
+    forced.merge_changes(&[forced.sign_change(&change, &keys, keymend_admin::get_unix_time_ms())]);
+    ClusterFile::merge_into(workspace.get_path("cluster.json"), &forced).unwrap();
+    for (node_id, expected) in
+        [(1, KeyStatus::Disabled), (2, KeyStatus::Disabled), (3, KeyStatus::Enabled)]
+    {
+        cluster.copy_cluster_file(NodeId(node_id)).unwrap();
+        workspace.run_with_code(4, "cluster sync");
+        workspace.run_command("backup export --archive archive --cluster exporter.json");
+        let state = ClusterFile::load_state(workspace.get_path("archive/cluster.json")).unwrap();
+        let statuses = [&key_id, &other_id].map(|id| state.get_key_status(&id.parse().unwrap()));
+        assert_eq!(statuses, [expected, KeyStatus::Disabled], "with {node_id} forced nodes");
+    }
 }
 
 /// X3, P10

@@ -48,11 +48,11 @@ impl Workspace {
         self.force_cluster_file(cluster, expected_code);
     }
 
-    fn load_state(&self) -> ClusterState {
+    pub fn load_state(&self) -> ClusterState {
         ClusterFile::load_state(self.get_path("cluster.json")).unwrap()
     }
 
-    fn load_operator_keys(&self) -> [SigningKey; 2] {
+    pub fn load_operator_keys(&self) -> [SigningKey; 2] {
         [1, 2].map(|index| read_key_file(self.get_path(&format!("operator-{index}.key"))).unwrap())
     }
 

@@ -4,19 +4,28 @@ use anyhow::{Result, ensure};
 use keymend_admin::cluster_status::ClusterStatus;
 use keymend_admin::copy_genesis;
 use keymend_client::Client;
-use keymend_types::cluster::{ClusterState, SignedChange};
+use keymend_types::cluster::{Admission, ClusterState, SignedChange};
 
 use crate::failure::Failure;
 
 /// Returns what the reachable nodes have stored, with their omitted changes (T6).
 ///
 /// T10: a change that no node has can still be discarded, whereas an archive keeps it for good.
+/// A change that needs a commit and lacks it counts only if the operators have forced it on 3 nodes.
 pub async fn fetch_node_state(client: &Client) -> Result<ClusterState> {
     let ClusterStatus { statuses, downloads, .. } = ClusterStatus::fetch_status(client).await;
     ensure!(!statuses.is_empty(), Failure::Unavailable("no node is reachable".into()));
     downloads.check_usable(statuses.len())?;
-    let mut state = copy_genesis(&client.get_cluster_state());
-    state.merge_changes(&downloads.changes);
+    let known = client.get_cluster_state();
+    let mut state = copy_genesis(&known);
+    // An empty log admits every change, so a node must not be able to hide the known entries.
+    let mut changes = known.list_portable_changes();
+    changes.retain(|signed| signed.is_entry() || known.is_committed(&signed.compute_digest()));
+    changes.extend(downloads.list_attested_changes(&statuses));
+    state.merge_changes(&changes);
+    // An entry can need a pending replacement that fewer nodes have.
+    changes.extend_from_slice(&downloads.changes);
+    state.merge_history(&changes, Admission::Pending);
     Ok(downloads.add_omissions(&state))
 }
 
