@@ -12,12 +12,13 @@ const FIXTURES: [&str; 2] = ["format-1", "format-1-04cd142"];
 const NODE_IDS: [u32; 5] = [1, 2, 3, 4, 5];
 const KEY_COUNT: usize = 9;
 /// The fixtures of 0.2.0-alpha.1, 0.2.0-alpha.2 and later commits, with their directory format and key count.
-const LATER_FIXTURES: [(&str, u8, usize); 5] = [
+const LATER_FIXTURES: [(&str, u8, usize); 6] = [
     ("format-2", 2, 9),
     ("format-3", 3, 11),
     ("format-3-e7c2d36", 3, 11),
     ("format-3-6b1cbcc", 3, 11),
     ("format-3-35302c95", 3, 11),
+    ("format-4-42ad64d7", 4, 11),
 ];
 
 /// Kills the node when dropped.
@@ -192,7 +193,7 @@ fn check_repair_and_refresh(workspace: Workspace) {
 }
 
 #[test]
-fn nodes_load_directory_formats_2_and_3() {
+fn nodes_load_later_directory_formats() {
     for (name, format, key_count) in LATER_FIXTURES {
         let workspace = copy_fixture(name);
         assert_eq!(read_directory_format(&workspace, 1), format);
