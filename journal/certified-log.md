@@ -109,6 +109,7 @@ cell of two could then never restart alone, and a default must not turn an outag
 | A lock with an omitted freeze blocked every later commit: the next submitter removed the submission signature that the voters needed | A lock's changes keep their signatures |
 | A restored node deferred a replacement, handled its peer's messages anyway, and blamed that peer for an unknown incarnation | A link with a deferred replacement is not merged. That also made a separate retry unnecessary |
 | After that fix, a held message made the node repeat the pull at every answer: 3 million events in 1 of about 20,000 seeds | Only the timer repeats a deferred pull |
+| A rotation and a replacement that were forced on one node stayed deferred at its 2 remaining peers, which held its messages and could not sign | Signing messages pass a deferred replacement: they name no incarnation, and every other change of that peer is merged. Counting the offering peer as a voucher was rejected, because a rotation forced on a third node would still stop signing |
 | "No retired layout certifies an entry" refused an honest entry, since the newest layout is active even if it is retired | An ancestor must also have a later layout |
 | A restored node whose 3 peers were all replaced without a commit never serves | By design: it needs the cluster file |
 | The optional field `log` made import plans unreadable, which embedded the cluster file in a binary encoding | Plans have their own type |
@@ -141,6 +142,4 @@ link stayed unmerged for good. Only pending kinds are deferred now. (4) A start 
 - A corrupt peer can spread a replacement after its expiry, if an operator signed its submission. A node that returns late must take
   an uncommitted fencing from its peers.
 - SDKs do not require commits, because they must learn forced changes. A corrupt node can show them an approved change that reached the commit phase and was then superseded.
-- A rotation and a replacement that are forced on one node stay deferred at its 2 remaining peers, which then cannot sign with it. They
-  cannot tell that case from a missed rotation, so the rule was not weakened.
 - If the rewrite at a start fails, as on a full disk, the node still starts, and reports the appends that it has read as stored.

@@ -126,6 +126,8 @@ pub(super) struct LinkSync {
     pub(super) merged_tag: Option<u64>,
     /// Everything that the other end knew at this local time is merged.
     pub(super) merged_until: Option<Instant>,
+    /// T12: like `merged_tag` and `merged_until`, except for deferred replacements.
+    pub(super) deferred_merge: Option<(u64, Instant)>,
     pub(super) is_waiting: bool,
     pub(super) has_open_request: bool,
     pub(super) transfer: Option<Transfer>,
@@ -151,6 +153,17 @@ impl LinkSync {
 
     fn is_merged(&self, gossip: &Gossip, tag: u64) -> bool {
         tag == gossip.tag || self.merged_tag == Some(tag) || gossip.past_tags.contains(&tag)
+    }
+
+    /// Returns whether the sender of `message` knew nothing that its receiver needs and lacks.
+    ///
+    /// T12: signing names no incarnation, so a deferred replacement does not stop it.
+    fn is_ready(&self, gossip: &Gossip, tag: u64, received_at: Instant, message: &Message) -> bool {
+        let is_signing = matches!(message, Message::Sign(_));
+        self.is_merged(gossip, tag)
+            || Some(received_at) < self.merged_until
+            || (self.deferred_merge.filter(|_| is_signing))
+                .is_some_and(|(merged_tag, until)| tag == merged_tag || received_at < until)
     }
 }
 
@@ -341,7 +354,8 @@ pub(super) fn deliver_when_merged(
     let now = context.get_now();
     let link = context.links.links.get_mut(&link_id)?;
     if let Some(sender) = link.get_sender().filter(|_| {
-        can_handle(context.state, &message) && link.sync.is_merged(&context.gossip, tag)
+        can_handle(context.state, &message)
+            && link.sync.is_ready(&context.gossip, tag, now, &message)
     }) {
         context.links.peers.entry(sender).or_default().last_used_at = now;
         return Some((sender, message));
@@ -469,14 +483,16 @@ fn release_held_messages(context: &mut Context, link_id: LinkId) {
     if !link.is_authenticated {
         return;
     }
-    let is_ready = |HeldMessage { tag, received_at, .. }: &HeldMessage| {
-        link.sync.is_merged(&context.gossip, *tag) || Some(*received_at) < link.sync.merged_until
-    };
-    let ready_count = link.sync.held.iter().take_while(|held| is_ready(held)).count();
-    let ready = link.sync.held.drain(..ready_count);
-    let (released, kept): (Vec<_>, Vec<_>) =
-        ready.partition(|held| can_handle(context.state, &held.message));
-    kept.into_iter().rev().for_each(|held| link.sync.held.push_front(held));
+    // A message that waits for a deferred replacement holds back no later one.
+    let (is_ordered, mut is_blocked) = (!link.sync.has_deferred_replacement, false);
+    let held = std::mem::take(&mut link.sync.held);
+    let (released, kept): (VecDeque<_>, _) = held.into_iter().partition(|held| {
+        let is_ready =
+            link.sync.is_ready(&context.gossip, held.tag, held.received_at, &held.message);
+        is_blocked |= is_ordered && !is_ready;
+        is_ready && !is_blocked && can_handle(context.state, &held.message)
+    });
+    link.sync.held = kept;
     context.links.released.extend(released.into_iter().map(|held| (link_id, held.message)));
 }
 

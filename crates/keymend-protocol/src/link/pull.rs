@@ -178,6 +178,9 @@ fn finish_pull(
         context.gossip.has_refused_layout |= !layouts.is_empty();
         link.sync.uncommitted_layouts = layouts;
     }
+    if is_approved && has_deferred_replacement && context.state == NodeState::Serving {
+        link.sync.deferred_merge = Some((tag, Instant(sent_us)));
+    }
     // T3, T10: a refused submission can be valid as history, once the link's key is approved.
     // T12: so can a replacement once more peers have linked, and the peer's messages can name it.
     if (has_refusal && !is_approved) || has_deferred_replacement {

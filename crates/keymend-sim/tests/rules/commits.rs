@@ -557,6 +557,22 @@ fn forced_rotation_with_a_replacement_on_three_nodes_stops_no_signing() {
     cluster.sign_with_key(NodeId(1), &key).unwrap();
 }
 
+/// T12: the nodes 1 and 3 each have one peer with their operators, and one that offers the replacement.
+#[test]
+fn forced_rotation_with_a_replacement_on_one_node_stops_no_signing() {
+    let (mut cluster, ed25519_key) = start_nodes(5);
+    let ecdsa_key = cluster.create_key(Scheme::EcdsaSecp256k1);
+    let record = cluster.get_cluster_state().propose_incarnation(NodeId(5), PublicKey([1; 32]), 0);
+    force_with_rotation(&mut cluster, vec![record], &[NodeId(2)]);
+    for node_id in list_ids(1..=3) {
+        let state = cluster.get_node(node_id).get_cluster_state();
+        let (incarnation, _) = state.get_current_incarnation(NodeId(5)).unwrap();
+        assert_eq!(incarnation.number == 2, node_id == NodeId(2));
+        cluster.sign_with_key(node_id, &ed25519_key).unwrap();
+        cluster.sign_with_key(node_id, &ecdsa_key).unwrap();
+    }
+}
+
 /// T12: node 1 admits neither change, whatever its peers vouch for.
 #[test]
 fn forced_rotation_with_a_node_addition_stops_no_signing() {
@@ -1000,20 +1016,4 @@ fn node_receives_only_the_entries_that_it_lacks_in_pages() {
     let received = pages.borrow().concat();
     assert!(received.len() >= 62 && pages.borrow().iter().all(|page| page.len() < 20));
     assert!(received.iter().all(|change| known.iter().all(|other| other.body != change.body)));
-}
-
-mod known_issues {
-    use super::*;
-
-    /// T12: the nodes 1 and 3 each have one peer with their operators, and one that offers the replacement.
-    #[test]
-    #[should_panic(expected = "known issue: a deferred replacement stops signing")]
-    fn forced_rotation_with_a_replacement_on_one_node_stops_no_signing() {
-        let (mut cluster, key) = start_nodes(5);
-        let record =
-            cluster.get_cluster_state().propose_incarnation(NodeId(5), PublicKey([1; 32]), 0);
-        force_with_rotation(&mut cluster, vec![record], &[NodeId(2)]);
-        let result = cluster.sign_with_key(NodeId(1), &key);
-        assert!(result.is_ok(), "known issue: a deferred replacement stops signing");
-    }
 }
