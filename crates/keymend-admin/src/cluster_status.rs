@@ -69,6 +69,11 @@ impl ClusterStatus {
         (self.statuses.len() - self.downloads.errors.len(), self.statuses.len() + self.errors.len())
     }
 
+    /// Returns whether `node_id` has answered, and its changes are merged.
+    pub fn is_merged(&self, node_id: NodeId) -> bool {
+        self.statuses.contains_key(&node_id) && !self.downloads.errors.contains_key(&node_id)
+    }
+
     /// Returns whether the changes of a majority of the nodes are merged.
     pub fn has_merged_majority(&self) -> bool {
         let (answer_count, node_count) = self.count_merged_states();
@@ -87,9 +92,7 @@ impl ClusterStatus {
 
     /// S7: names the nodes whose cluster state is unknown, if they can be 3 holders of a key.
     pub fn describe_unread_nodes(&self, state: &ClusterState) -> Option<String> {
-        let is_unread = |Member { node_id, .. }: &&Member| {
-            !self.statuses.contains_key(node_id) || self.downloads.errors.contains_key(node_id)
-        };
+        let is_unread = |member: &&Member| !self.is_merged(member.node_id);
         state.get_active_layouts().flat_map(|layout| &layout.get_layout().cells).find_map(|cell| {
             let members = cell.members.iter().filter(is_unread);
             let node_ids = format_list(members.clone().map(|member| member.node_id));

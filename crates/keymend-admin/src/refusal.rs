@@ -67,6 +67,13 @@ pub enum Refusal {
     #[error("only {answer_count} of {node_count} nodes answer, and the others may have {missing}")]
     NoMajority { answer_count: usize, node_count: usize, missing: MissingKnowledge },
     #[error(
+        "nodes {} do not answer, and may know another host with node_id {node_id}, which this \
+         approval would fence. Start or replace them, or initialize a blank host with `keymend \
+         node init --derive-id` and add it under the ID that this prints, or pass --accept-key-loss",
+        format_list(silent_voters)
+    )]
+    PossibleNodeIdReuse { node_id: NodeId, silent_voters: Vec<NodeId> },
+    #[error(
         "the cluster file has changes that no reachable node has, and that were not delivered. \
          {reasons}. If they were abandoned, run `keymend cluster sync --discard-withheld`. If the \
          nodes lost them in a restore, start the nodes with this file"

@@ -9,6 +9,7 @@ use std::{env, fs, thread};
 
 use keymend_api::{ClusterFile, describe_program, quote_value};
 use keymend_crypto::identity::{PublicKey, SigningKey};
+use keymend_protocol::NodeId;
 use keymend_protocol::cluster::ClusterState;
 use keymend_store::{DataDirectory, SealingKey, StoreError};
 use rand::rand_core::UnwrapErr;
@@ -36,6 +37,18 @@ pub fn initialize_node(config: &Config) -> Result<PublicKey, NodeError> {
         result => result,
     }?;
     Ok(SigningKey::from_seed(directory.get_incarnation_seed()).get_public_key())
+}
+
+/// P10: like [`initialize_node`], but the new key determines the node ID, and `config.node_id` is unused.
+///
+/// The data directory must be blank.
+pub fn initialize_node_with_derived_id(config: &Config) -> Result<(NodeId, PublicKey), NodeError> {
+    let (cluster, sealing_key) = load_inputs(config)?;
+    let key = SigningKey::generate(&mut UnwrapErr(SysRng));
+    let node_id = NodeId::derive_from_key(&key.get_public_key());
+    let (path, cluster_id) = (&config.data_directory, cluster.get_cluster_id().0);
+    DataDirectory::initialize(path, cluster_id, node_id.0, &sealing_key, key.expose_seed())?;
+    Ok((node_id, key.get_public_key()))
 }
 
 /// Opens the initialized data directory, and returns it with the state in the cluster file.

@@ -29,7 +29,7 @@ pub use config::{
 };
 pub use error::NodeError;
 pub use handle::NodeHandle;
-pub use identity::initialize_node;
+pub use identity::{initialize_node, initialize_node_with_derived_id};
 pub use node_server::NodeServer;
 pub use peer::probe_peer_address;
 pub use process::{

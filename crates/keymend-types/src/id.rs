@@ -16,6 +16,16 @@ use crate::encoding::{hash_parts, hex_array, parse_hex_array};
 )]
 pub struct NodeId(pub u32);
 
+impl NodeId {
+    /// P10: returns the ID of a node whose first incarnation has `public_key`. Two hosts get the same
+    /// one with a probability of 1e-9, and it fits a signed 32-bit integer.
+    pub fn derive_from_key(public_key: &PublicKey) -> Self {
+        const ID_COUNT: u32 = 1_000_000_000;
+        let hash = u64::from_be_bytes(hash_parts("keymend/7/node-id", &[&public_key.0]));
+        Self(ID_COUNT + (hash % u64::from(ID_COUNT)) as u32)
+    }
+}
+
 impl fmt::Display for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)

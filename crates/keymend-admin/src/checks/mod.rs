@@ -66,6 +66,7 @@ pub fn plan_change(
             if !snapshot.can_commit {
                 outdated_state::check_permission_change(&change, state, cluster_status)?;
             }
+            outdated_state::check_node_id_reuse(&change, state, cluster_status)?;
             schedule::check_node_clocks(signed, snapshot.node_time_ms)?;
         }
         None if state.get_nodes().is_empty() => {}

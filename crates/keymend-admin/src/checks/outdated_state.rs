@@ -1,5 +1,6 @@
 //! P10: the changes that are unsafe if the merged state lacks what a majority of the nodes has.
 
+use keymend_crypto::THRESHOLD;
 use keymend_types::NodeId;
 use keymend_types::api::NodeState;
 use keymend_types::cluster::{Change, ClusterState, Incarnation, KeyStatus, NodeRecord, Record};
@@ -60,6 +61,50 @@ pub(super) fn check_permission_change(
         Refusal::NoMajority { answer_count, node_count, missing }
     );
     Ok(())
+}
+
+/// P10: a quorum of voters can lack a committed addition if some of them are restored or corrupt.
+/// A second approval of that node ID would fence a holder of keys.
+pub(super) fn check_node_id_reuse(
+    change: &Change,
+    state: &ClusterState,
+    cluster_status: &ClusterStatus,
+) -> Result<(), Refusal> {
+    let node_ids = list_reusable_node_ids(change.get_records(), state, cluster_status);
+    node_ids.first().map_or(Ok(()), |&node_id| {
+        let silent_voters = list_silent_voters(state, cluster_status);
+        Err(Refusal::PossibleNodeIdReuse { node_id, silent_voters })
+    })
+}
+
+/// Returns the IDs that `records` approve outside the active layouts, and that an unknown entry may
+/// have given to another host. No other host gets an ID that is derived from a key.
+pub(crate) fn list_reusable_node_ids(
+    records: &[Record],
+    state: &ClusterState,
+    cluster_status: &ClusterStatus,
+) -> Vec<NodeId> {
+    // Then at least 3 voters of any certificate have answered, and at most 2 of those are faulty.
+    let silent_count = list_silent_voters(state, cluster_status).len();
+    if state.get_voters().is_none_or(|voters| silent_count + THRESHOLD <= voters.quorum) {
+        return Vec::new();
+    }
+    let node_ids = records.iter().filter_map(|record| match record {
+        Record::Incarnation(Incarnation { node_id, public_key, .. }) => {
+            (*node_id != NodeId::derive_from_key(public_key)).then_some(*node_id)
+        }
+        _ => None,
+    });
+    node_ids
+        .filter(|node_id| !records.contains(&Record::AcceptKeyLoss(*node_id)))
+        .filter(|id| state.get_active_layouts().all(|layout| layout.find_cell(*id).is_none()))
+        .collect()
+}
+
+/// Returns the voters whose changes the merged `state` may lack.
+fn list_silent_voters(state: &ClusterState, cluster_status: &ClusterStatus) -> Vec<NodeId> {
+    let voters = state.get_voters().into_iter().flat_map(|voters| voters.node_ids);
+    voters.filter(|node_id| !cluster_status.is_merged(*node_id)).collect()
 }
 
 /// Returns whether `records` add a layout of which at most half of the members serve, and neither

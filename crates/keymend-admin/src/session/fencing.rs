@@ -11,7 +11,7 @@ use keymend_types::cluster::{ClusterState, Record};
 use super::{MAX_STATUS_AGE, Session};
 use crate::checks::fencing::list_fenced_nodes;
 use crate::checks::hosts::check_hosts;
-use crate::checks::outdated_state::list_unassessed_nodes;
+use crate::checks::outdated_state::{list_reusable_node_ids, list_unassessed_nodes};
 use crate::risk::{ShareRisk, assess_share_risk};
 use crate::text::{format_error, format_list};
 use crate::{Error, Refusal, Result, get_unix_time_ms};
@@ -113,10 +113,14 @@ impl Session {
             Ok(risk) => vec![Record::AcceptKeyRisk(risk.summary)],
             Err(_) => records.iter().filter_map(accept_any_loss).collect(),
         };
-        if !self.cluster_status.as_ref().is_some_and(|status| status.has_merged_majority()) {
-            let node_ids = list_unassessed_nodes(&[records, &acceptances].concat(), &state);
-            acceptances.extend(node_ids.into_iter().map(Record::AcceptKeyLoss));
-        }
+        let records = [records, &acceptances].concat();
+        let node_ids = match self.get_cluster_status() {
+            Some(status) if status.has_merged_majority() => {
+                list_reusable_node_ids(&records, &state, status)
+            }
+            _ => list_unassessed_nodes(&records, &state),
+        };
+        acceptances.extend(node_ids.into_iter().map(Record::AcceptKeyLoss));
         acceptances
     }
 

@@ -22,7 +22,7 @@ const LATER_FIXTURES: [(&str, u8, usize); 6] = [
 ];
 
 /// Kills the node when dropped.
-struct NodeProcess(Child);
+pub struct NodeProcess(Child);
 
 impl Drop for NodeProcess {
     fn drop(&mut self) {
@@ -61,8 +61,12 @@ fn start_nodes(workspace: &Workspace) -> [NodeProcess; 5] {
 fn start_node(workspace: &Workspace, node_id: u32) -> NodeProcess {
     workspace
         .write_file(&format!("node-{node_id}/cluster.json"), workspace.read_file("cluster.json"));
+    start_process(workspace, &format!("node-{node_id}/node.toml"))
+}
+
+pub fn start_process(workspace: &Workspace, config_path: &str) -> NodeProcess {
     let parent_pid = std::process::id();
-    let arguments = format!("node run --config node-{node_id}/node.toml --parent-pid {parent_pid}");
+    let arguments = format!("node run --config {config_path} --parent-pid {parent_pid}");
     NodeProcess(workspace.build_command(&arguments).stderr(Stdio::inherit()).spawn().unwrap())
 }
 

@@ -172,55 +172,84 @@ async fn status_query_is_repeated_if_no_node_answers_in_time() {
     assert!(output.status.success(), "{output:?}");
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a majority with a restored node reuses a node ID")]
-    async fn restored_node_completes_no_outdated_majority() {
-        let workspace = Workspace::new();
-        let cluster = workspace.start_cluster(5).await;
-        let node = cluster.get_cluster_state().get_nodes()[&NodeId(1)].clone();
-        let (host, _) = node.peer_address.rsplit_once(':').unwrap();
-        let add_node = || {
-            let row = format!("6,{},{host}:9106,{host}:9206,{}", node.zone, generate_public_key());
-            workspace.write_file("added.csv", format!("{NODE_COLUMNS}\n{row}\n"));
-            let mut command =
-                workspace.build_command(&format!("layout add-nodes added.csv {APPROVAL}"));
-            command.output().unwrap().status.code()
-        };
-        let (outdated, directory) =
-            (workspace.read_file("cluster.json"), workspace.get_directory());
-        let restart_nodes = async |script: &str, node_ids: [NodeId; 3]| {
-            for node_id in 1..=5 {
-                drop(cluster.kill_node(NodeId(node_id)).await);
-            }
-            assert!(
-                Command::new("sh")
-                    .args(["-c", script])
-                    .current_dir(directory)
-                    .status()
-                    .unwrap()
-                    .success()
-            );
-            workspace.write_file("cluster.json", &outdated);
-            for node_id in node_ids {
-                cluster.restart_node(node_id).await.unwrap();
-            }
-            wait_until("3 nodes answer", || {
-                workspace
-                    .build_command("client list")
-                    .output()
-                    .is_ok_and(|output| output.status.success() && output.stderr.is_empty())
-            });
-        };
-        restart_nodes("cp -a node-3/data backup", [3, 4, 5].map(NodeId)).await;
-        assert_eq!(add_node(), Some(4));
-        restart_nodes("rm -r node-3/data && mv backup node-3/data", [1, 2, 3].map(NodeId)).await;
-        assert_ne!(
-            add_node(),
-            Some(4),
-            "known issue: a majority with a restored node reuses a node ID"
+/// The nodes 1 and 2 miss an addition, and node 3 is restored to before it.
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_node_completes_no_outdated_majority() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let node = cluster.get_cluster_state().get_nodes()[&NodeId(1)].clone();
+    let (host, _) = node.peer_address.rsplit_once(':').unwrap();
+    let addition = format!("layout add-nodes added.csv {APPROVAL}");
+    let write_node_list = |node_id: u64, port: u16, public_key: &str| {
+        let row = format!("{node_id},{},{host}:{port},{host}:{},{public_key}", node.zone, port + 1);
+        workspace.write_file("added.csv", format!("{NODE_COLUMNS}\n{row}\n"));
+    };
+    let (outdated, directory) = (workspace.read_file("cluster.json"), workspace.get_directory());
+    let restart_nodes = async |script: &str, node_ids: [NodeId; 3]| {
+        for node_id in 1..=5 {
+            drop(cluster.kill_node(NodeId(node_id)).await);
+        }
+        assert!(
+            Command::new("sh")
+                .args(["-c", script])
+                .current_dir(directory)
+                .status()
+                .unwrap()
+                .success()
         );
+        workspace.write_file("cluster.json", &outdated);
+        for node_id in node_ids {
+            cluster.restart_node(node_id).await.unwrap();
+        }
+        wait_until("3 nodes answer", || {
+            workspace
+                .build_command("client list")
+                .output()
+                .is_ok_and(|output| output.status.success() && output.stderr.is_empty())
+        });
+    };
+
+    restart_nodes("cp -a node-3/data backup", [3, 4, 5].map(NodeId)).await;
+    let first_key = generate_public_key();
+    write_node_list(6, 9106, &first_key);
+    workspace.expect_error(1, &addition, "nodes 1, 2 do not answer");
+    workspace.run_with_code(4, &format!("{addition} --accept-key-loss"));
+
+    restart_nodes("rm -r node-3/data && mv backup node-3/data", [1, 2, 3].map(NodeId)).await;
+    write_node_list(6, 9106, &generate_public_key());
+    workspace.expect_error(1, &addition, "nodes 4, 5 do not answer");
+    let build_config = |node_id| {
+        format!(
+            "node_id = {node_id}\ncluster_file = 'cluster.json'\ndata_directory = 'added'\n\
+             peer_listen = '{host}:9108'\napi_listen = '{host}:9109'\nmetrics_listen = '{host}:9110'\n\
+             sealing_key = {{ file = 'added.key' }}\n"
+        )
+    };
+    workspace.write_file("added.toml", build_config(6));
+    let added = workspace.run_json("node init --derive-id --config added.toml");
+    let (node_id, key) =
+        (added["node_id"].as_u64().unwrap(), added["public_key"].as_str().unwrap());
+    write_node_list(node_id, 9108, &generate_public_key());
+    workspace.expect_error(1, &addition, "nodes 4, 5 do not answer");
+    write_node_list(node_id, 9108, key);
+    workspace.run_with_code(4, &addition);
+    workspace.write_file("added.toml", build_config(node_id));
+    let _added = crate::format_1::start_process(&workspace, "added.toml");
+
+    for node_id in [4, 5] {
+        cluster.restart_node(NodeId(node_id)).await.unwrap();
+    }
+    wait_until("the added node serves with both branches", || {
+        let command = format!("node status {node_id} --json");
+        let output = workspace.build_command(&command).output().unwrap();
+        serde_json::from_slice(&output.stdout).is_ok_and(|status: serde_json::Value| {
+            status["state"] == "serving" && status["log_heads"].as_array().unwrap().len() == 2
+        })
+    });
+    workspace.run_with_code(4, "cluster sync");
+    let state = keymend_api::ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
+    for (node_id, expected_key) in [(6, first_key.as_str()), (node_id as u32, key)] {
+        let (incarnation, _) = state.get_current_incarnation(NodeId(node_id)).unwrap();
+        assert_eq!(const_hex::encode(incarnation.public_key.0), expected_key);
     }
 }

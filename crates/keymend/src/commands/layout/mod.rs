@@ -25,7 +25,7 @@ pub enum Command {
     AddNodes {
         /// A CSV file with the columns node_id, zone, peer_address, api_address and public_key
         file: PathBuf,
-        /// Approve the nodes offline or through a minority, which can fence others with their IDs
+        /// Approve the nodes offline or while too many nodes are silent, which can fence others with their IDs
         #[arg(long)]
         accept_key_loss: bool,
         #[command(flatten)]

@@ -13,7 +13,8 @@ use keymend_client::Client;
 use keymend_crypto::identity::SigningKey;
 use keymend_node::{
     AUDIT_WARNING_DAYS, AuditCapacity, Config, NodeError, SealingKeySource, SwapProtection,
-    check_process_limits, initialize_node, protect_from_swap, read_starting_state,
+    check_process_limits, initialize_node, initialize_node_with_derived_id, protect_from_swap,
+    read_starting_state,
 };
 use keymend_protocol::cluster::ClusterState;
 use keymend_store::{DataDirectory, SealingKey};
@@ -30,7 +31,7 @@ const FSYNC_SAMPLE_COUNT: usize = 21;
 const MAX_FSYNC_LATENCY: Duration = Duration::from_millis(50);
 
 /// Creates the incarnation key and, on a blank host, a missing sealing key file.
-pub fn initialize_host(context: &Context, config: &Config) -> Result<()> {
+pub fn initialize_host(context: &Context, config: &Config, derives_id: bool) -> Result<()> {
     // A directory with data needs its original key, whose volume may merely be unmounted.
     if let SealingKeySource::File(path) = &config.sealing_key
         && !path.exists()
@@ -42,10 +43,19 @@ pub fn initialize_host(context: &Context, config: &Config) -> Result<()> {
         context.output.print_note(format_args!("Generated the sealing key {path:?}."));
     }
     announce_key_command(context, config);
-    let public_key = const_hex::encode(initialize_node(config)?.0);
+    let (node_id, public_key) = match derives_id {
+        true => initialize_node_with_derived_id(config)?,
+        false => (config.node_id, initialize_node(config)?),
+    };
+    if derives_id {
+        context.output.print_note(format_args!(
+            "Set node_id = {node_id} in this node's configuration, and use that ID in the list of nodes."
+        ));
+    }
+    let public_key = const_hex::encode(public_key.0);
     context
         .output
-        .print_result(&json!({ "node_id": config.node_id, "public_key": public_key }), &public_key)
+        .print_result(&json!({ "node_id": node_id, "public_key": public_key }), &public_key)
 }
 
 fn has_data(directory: &Path) -> bool {

@@ -24,7 +24,13 @@ use crate::parsers::{parse_address, parse_node_id};
 #[derive(Debug, Subcommand)]
 pub enum Command {
     /// Create this host's incarnation key in a blank data directory, and print its public key
-    Init(ConfigArguments),
+    Init {
+        #[command(flatten)]
+        config: ConfigArguments,
+        /// Derive the node ID from the new key, so that the node can be added while others are down
+        #[arg(long)]
+        derive_id: bool,
+    },
     /// Run a node until SIGTERM
     Run {
         #[command(flatten)]
@@ -85,14 +91,14 @@ pub struct AddressArguments {
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::Init(arguments) => {
-                host::initialize_host(context, &Config::load_file(arguments.config)?)
+            Self::Init { config, derive_id } => {
+                host::initialize_host(context, &Config::load_file(config.config)?, derive_id)
             }
             Self::Run { config, init, init_blank_volume, parent_pid } => {
                 parent_pid.map(host::exit_with_parent).transpose()?;
                 let config = Config::load_file(config.config)?;
                 if init || (init_blank_volume && host::is_blank_volume(&config.data_directory)) {
-                    host::initialize_host(context, &config)?;
+                    host::initialize_host(context, &config, false)?;
                 }
                 Ok(keymend_node::run_node(config)?)
             }
