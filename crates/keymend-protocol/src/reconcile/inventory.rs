@@ -211,7 +211,7 @@ impl Reconciler {
 
     /// Announces this node's digests, and repeats the pulls whose answers are overdue.
     pub(crate) fn exchange_inventories(&mut self, context: &mut Context) {
-        let has_completed = self.update_has_completed(context);
+        let has_completed = self.claim_completion(context);
         self.report_ranges(context, true);
         self.review_task_order(context);
         context.links.range_senders =

@@ -70,9 +70,12 @@ impl Task {
     }
 
     /// Returns whether only refuted listings, of at most 2 peers, claim that this node lacks a version.
+    ///
+    /// K4: a row is independent of the listings.
     pub(super) fn is_refuted(&self) -> bool {
         let mut claims = self.listings.iter().filter(|listing| listing.is_ahead);
         !self.has_verified_gap
+            && self.row.is_none()
             && (1..THRESHOLD).contains(&claims.clone().count())
             && claims.all(|listing| listing.is_refuted)
     }

@@ -70,7 +70,7 @@ pub enum ReconcileMessage {
         digest: u128,
         /// Whether the sender may lack keys because it is blank or recovering (R8).
         may_lack_keys: bool,
-        /// Whether the sender has completed a recovery since it started (R8).
+        /// Whether the sender has completed a recovery since it started, and lacks no listed creation (R8).
         has_completed: bool,
         /// A hash of the sender's active layouts (R8).
         layout_tag: [u8; 8],
@@ -272,6 +272,8 @@ impl Reconciler {
             peers.collect::<BTreeSet<_>>()
         };
         let silent_peers = list_unheard_or(|_| false);
+        let mut responsive_peers = silent_peers.clone();
+        responsive_peers.retain(|peer| context.is_responsive(*peer));
         let silent_or_blank_peers = list_unheard_or(|peer| !peer.get_usable_claims().has_all_keys);
         let silent_or_starting_peers =
             list_unheard_or(|peer| !peer.get_usable_claims().has_completed);
@@ -280,6 +282,9 @@ impl Reconciler {
             // A key with fewer shares counts only if the peers show signs of a loss. Otherwise no
             // node could complete after a restart of all nodes but 2.
             placement.can_place_together(context.id, &silent_or_blank_peers)
+                // No claim of another peer replaces inventories that are on their way. P6: one of 3
+                // possible holders is honest, so this wait ends.
+                || placement.count_joint_holders(context.id, &responsive_peers) > THRESHOLD
                 || (placement.count_joint_holders(context.id, &silent_peers) > THRESHOLD
                     && placement.can_place_together(context.id, &silent_or_starting_peers))
         })
@@ -304,6 +309,12 @@ impl Reconciler {
             self.completed_layouts = list_active_layouts(context);
         }
         self.tracker.has_completed()
+    }
+
+    /// R8: returns the claim of completion for a summary or a page. It vouches for this node's
+    /// inventory, so it is withdrawn while that lacks a listed creation.
+    fn claim_completion(&mut self, context: &Context) -> bool {
+        self.update_has_completed(context) && !self.lacks_listed_creation(context)
     }
 
     /// Returns the cell peers whose inventory has not arrived since this node started.

@@ -148,7 +148,7 @@ impl Reconciler {
             differing_buckets,
             keys: Vec::new(),
             may_lack_keys: self.may_lack_keys(context),
-            has_completed: self.update_has_completed(context),
+            has_completed: self.claim_completion(context),
             layout_tag: super::compute_layout_tag(context),
             has_complete_inventory: self.can_claim_complete_inventory(context),
             has_recovered: self.update_has_recovered(context),

@@ -39,11 +39,15 @@ impl Reconciler {
     /// R8: returns whether a listed key that this node lacks may have settled since, and is not yet
     /// examined or has 3 helpers. It delays no recovery here, but this inventory would hide it from a peer.
     pub(super) fn lacks_listed_creation(&self, context: &Context) -> bool {
-        self.tasks.iter().any(|(key_id, task)| {
-            task.has_listed_gap()
-                && (task.round_count <= 2 || task.listings.len() >= THRESHOLD)
-                && self.may_have_lost_certificate(context, key_id)
-        })
+        let is_candidate =
+            |category| matches!(category, (KeyState::Pending | KeyState::Blocked(_), false));
+        self.get_task_counts().any(|(state, can_delay, _)| is_candidate((state, can_delay)))
+            && self.tasks.iter().any(|(key_id, task)| {
+                is_candidate(task.get_category())
+                    && task.has_listed_gap()
+                    && (task.round_count <= 2 || task.listings.len() >= THRESHOLD)
+                    && self.may_have_lost_certificate(context, key_id)
+            })
     }
 
     /// R11: returns whether this node is being rebuilt, and its link has shown no spare capacity.

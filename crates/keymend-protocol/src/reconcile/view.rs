@@ -306,6 +306,7 @@ impl Reconciler {
         let fresh_count = task.views.values().filter(|view| view.is_fresh).count();
         if !task.records.is_empty() {
             self.confirm_task(key_id);
+            self.record_certified_gap(context, key_id);
         }
         if awaited.is_empty() {
             self.end_query(context, key_id);
@@ -331,6 +332,23 @@ impl Reconciler {
                 query.timer = timer;
             }
         }
+    }
+
+    /// R8: a settle certificate of a missing version ends a refutation at once, not with its round.
+    fn record_certified_gap(&mut self, context: &Context, key_id: KeyId) {
+        let entry = context.keys.get_entry(&key_id);
+        self.update_task(key_id, |task| {
+            let mut records = task.records.iter();
+            let settled =
+                records.rfind(|(_, known)| known.certificate.get_stage() == Stage::Settled);
+            if settled.is_some_and(|(version, known)| {
+                known.record.holders.contains(&context.id)
+                    && entry.is_none_or(|entry| entry.find_version(&version.digest).is_none())
+            }) {
+                (task.is_settled, task.has_verified_gap) = (true, true);
+                task.has_shown_versions = false;
+            }
+        });
     }
 
     fn find_query(&mut self, key_id: &KeyId) -> Option<&mut Query> {

@@ -201,6 +201,35 @@ fn restored_holders_of_twelve_never_complete_without_the_key_of_silent_survivors
     }
 }
 
+/// Two restored holders refute the survivor's listing. Its certificate arrives during a later query.
+#[test]
+fn certificate_ends_a_refutation_before_its_query_ends() {
+    let (mut cluster, key, backups) = start_with_spread_key();
+    let [restored @ .., survivor] = key.holders;
+    let drop_views = |cluster: &mut Cluster, senders: Vec<NodeId>| {
+        drop_messages(cluster, move |sender, _, message| match message {
+            Message::Reconcile(ReconcileMessage::View(_)) => senders.contains(&sender),
+            _ => matches!(message, Message::Catalog(_)),
+        })
+    };
+    drop_views(&mut cluster, vec![survivor, restored[3]]);
+    restore_nodes(&mut cluster, &backups, &restored);
+    let holder = restored[0];
+    cluster.wait_until("the refuted listing delays no recovery", |cluster| {
+        let recovery = get_recovery(cluster, holder);
+        recovery.is_complete && recovery.blocked == 1
+    });
+    let list_awaited = |cluster: &Cluster| {
+        let waits = cluster.get_node(holder).report_key(key.key_id, None).waits;
+        Vec::from_iter(waits.into_iter().flat_map(|wait| wait.node_ids))
+    };
+    drop_views(&mut cluster, restored.to_vec());
+    cluster.wait_until("only the survivor has answered", |cluster| {
+        list_awaited(cluster).len() == 3 && !list_awaited(cluster).contains(&survivor)
+    });
+    assert!(!get_recovery(&cluster, holder).is_complete);
+}
+
 /// The backups and the first holders' clocks hide that the key's layout precedes the start.
 #[test]
 fn restored_holders_find_the_key_of_a_layout_that_their_backups_lack() {

@@ -6,9 +6,9 @@ use keymend_protocol::api::KeyState;
 use keymend_protocol::api::Operation;
 use keymend_protocol::cluster::Record;
 use keymend_protocol::deal::DealMessage;
-use keymend_protocol::key::Claim;
+use keymend_protocol::key::{Claim, Stage};
 use keymend_protocol::message::Message;
-use keymend_protocol::reconcile::ReconcileMessage;
+use keymend_protocol::reconcile::{InventoryPage, ReconcileMessage};
 use keymend_protocol::repair::RepairMessage;
 use keymend_protocol::settle::Step;
 use keymend_sim::{Cluster, ClusterOptions, Verdict};
@@ -467,4 +467,66 @@ fn peer_that_lacks_a_listed_creation_claims_no_completion() {
     assert!(!cluster.run_until(10 * SECOND, is_complete));
     cluster.clear_frame_hook();
     cluster.wait_until("node 1 is complete", is_complete);
+}
+
+/// Returns 5 nodes, of which node 4 has completed a recovery without its share of a settled key.
+///
+/// `edit_page` changes each page that node 4 receives. No node receives a row, and node 1 receives
+/// inventories only from node 4.
+fn start_with_uninformed_peer(edit_page: fn(&mut InventoryPage)) -> Cluster {
+    let mut cluster = Cluster::with_node_count(5);
+    let backup = cluster.snapshot_disk(NodeId(4));
+    let key = cluster.create_key(Scheme::Ed25519);
+    cluster.wait_until_settled(&key);
+    let set_hook = |cluster: &mut Cluster, edit_page: fn(&mut InventoryPage)| {
+        cluster.set_frame_hook(move |sender, recipient, frame| {
+            RepairPath::PerKey.edit_message(&mut frame.message);
+            match (&mut frame.message, recipient.0) {
+                (Message::Reconcile(ReconcileMessage::Page(page)), 4) => edit_page(page),
+                (Message::Reconcile(_), 1) if sender != NodeId(4) => return Verdict::Drop,
+                (Message::Catalog(_), _)
+                | (Message::Reconcile(ReconcileMessage::View(_)), 4)
+                | (Message::Repair(RepairMessage::Response { .. }), 4) => return Verdict::Drop,
+                _ => {}
+            }
+            Verdict::Deliver
+        })
+    };
+    set_hook(&mut cluster, |page| page.keys.clear());
+    cluster.restore_disk(NodeId(4), &backup);
+    cluster.wait_until("node 4 is serving and has heard all peers", |cluster| {
+        get_recovery(cluster, NodeId(4)).unheard_peers.is_empty()
+    });
+    cluster.run_for(SECOND);
+    set_hook(&mut cluster, edit_page);
+    cluster.run_for(5 * SECOND);
+    assert!(get_recovery(&cluster, NodeId(4)).is_complete);
+    cluster
+}
+
+/// The listings that reach node 4 after its completion predate the settlement.
+#[test]
+fn completed_peer_withdraws_its_claim_while_it_lacks_a_listed_creation() {
+    let mut cluster = start_with_uninformed_peer(|page| {
+        let versions = page.keys.iter_mut().flat_map(|(_, versions)| versions);
+        versions.for_each(|(_, stage)| *stage = Stage::Committed)
+    });
+    cluster.replace_node(NodeId(1));
+    cluster.run_for(SECOND / 2);
+    [2, 3, 5].into_iter().for_each(|id| cluster.crash_node(NodeId(id)));
+    assert!(
+        !cluster.run_until(10 * SECOND, |cluster| get_recovery(cluster, NodeId(1)).is_complete)
+    );
+}
+
+/// Node 4 knows nothing of the key, so only the inventories of the 3 other holders can show it.
+#[test]
+fn claim_of_a_peer_does_not_replace_the_inventories_of_three_responsive_holders() {
+    let mut cluster = start_with_uninformed_peer(|page| page.keys.clear());
+    cluster.replace_node(NodeId(1));
+    let is_complete = |cluster: &Cluster| get_recovery(cluster, NodeId(1)).is_complete;
+    assert!(!cluster.run_until(10 * SECOND, is_complete));
+    cluster.clear_frame_hook();
+    cluster.wait_until("node 1 is complete", is_complete);
+    assert_eq!(cluster.get_node(NodeId(1)).get_status().keys.held, 1);
 }
