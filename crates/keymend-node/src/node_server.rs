@@ -77,6 +77,7 @@ impl NodeServer {
             entries.into_iter().map(|(key_id, entry)| (key_id, Arc::new(entry))).collect();
         let (mut cluster_store, cluster) = ClusterStore::load_state(&directory, file_state)?;
         let file_changes = std::mem::take(&mut cluster_store.file_changes);
+        let is_state_durable = cluster_store.is_loaded_state_durable;
         let data = StoredData::new(directory, store, &entries, cluster_store);
         let markers = MarkerFiles::new(&config.data_directory);
         let history =
@@ -136,6 +137,9 @@ impl NodeServer {
         // The store has yet to examine its damage.
         node.set_possible_damage(true);
         node.load_store_history(history);
+        if !is_state_durable {
+            node.mark_state_unstored();
+        }
 
         // Until here connections are refused, so that no client waits for a loading node.
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;

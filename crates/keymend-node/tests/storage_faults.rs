@@ -319,3 +319,23 @@ async fn nothing_is_written_to_another_device() {
     cluster.wait_for_status(1, |status| status.faults.is_empty()).await;
     cluster.sign_with_keys(1, &key_ids).await.unwrap();
 }
+
+/// T3: the previous process can have ended before it synced an append that the start reads.
+#[tokio::test]
+async fn state_is_not_reported_as_stored_until_a_start_has_rewritten_it() {
+    let mut cluster = TestCluster::start().await;
+    let record = Record::MoveRate(MoveRate { sequence: 1, keys_per_second: 7 });
+    let change = cluster.sign_records(vec![record]);
+    cluster.get_handle(1).submit_changes(vec![change.clone()]).await.unwrap();
+    let digest = cluster.get_handle(1).get_status().await.unwrap().stored_state_digest;
+    drop(cluster.remove_node(1));
+    // Like a full disk, this fails the rewrite of the base.
+    let temporary_path = cluster.configs[&1].data_directory.join("cluster-state.tmp");
+    fs::create_dir(&temporary_path).unwrap();
+    cluster.start_node(1);
+    let status = cluster.get_handle(1).get_status().await.unwrap();
+    assert_ne!(status.stored_state_digest, digest);
+    assert!(cluster.get_handle(1).submit_changes(vec![change]).await.is_err());
+    fs::remove_dir(&temporary_path).unwrap();
+    cluster.wait_for_status(1, |status| status.stored_state_digest == digest).await;
+}

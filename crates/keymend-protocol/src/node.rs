@@ -378,6 +378,13 @@ impl Node {
         self.reconciler.load_store_history(history);
     }
 
+    /// T3: the cluster state of [`Self::new`] may not be durable. Until a write succeeds, the node
+    /// reports a stored digest of zeros. A driver calls this before any input.
+    pub fn mark_state_unstored(&mut self) {
+        self.context.gossip.set_stored_state(StateDigest([0; 16]), None);
+        self.context.write_cluster_state(WriteOwner::Gossip(self.context.cluster.get_digest()));
+    }
+
     /// R10: from now on the node is not ready, and counts as no key's holder. It still serves.
     pub fn announce_stop(&mut self) {
         self.health.announce_stop(&mut self.context, &self.reconciler);

@@ -23,6 +23,8 @@ pub(crate) struct ClusterStore {
     /// The changes that only the cluster file had at the start. The audit log needs them.
     pub file_changes: Vec<SignedChange>,
     has_file_entries: bool,
+    /// False if the start has failed to store its state, so that a power loss can undo a part of it.
+    pub is_loaded_state_durable: bool,
 }
 
 impl ClusterStore {
@@ -32,13 +34,13 @@ impl ClusterStore {
         file_state: ClusterState,
     ) -> Result<(Self, ClusterState), NodeError> {
         let (mut store, state) = Self::read_state(directory, file_state)?;
-        // The cluster file still holds the new changes, so a full disk need not prevent the start.
         let has_file_additions = !store.file_changes.is_empty() || store.has_file_entries;
         let result = if !store.has_base || store.has_appends || has_file_additions {
-            store.rewrite_state(directory)
+            store.rewrite_state(directory).inspect_err(|_| store.is_loaded_state_durable = false)
         } else {
             directory.raise_format()
         };
+        // A node with a full disk still helps with repairs, so it starts.
         if let Err(error) = result {
             tracing::error!(%error, "cannot store the cluster state");
         }
@@ -99,6 +101,7 @@ impl ClusterStore {
             has_appends,
             file_changes,
             has_file_entries: !entries.is_empty(),
+            is_loaded_state_durable: true,
         };
         Ok((store, state))
     }
