@@ -39,7 +39,9 @@ sequence numbers of each process. A logged checkpoint outside all ranges is miss
 so both are reported, with the `--until` that the logs cover.
 
 A model review found that the restored node's next checkpoint replaced the one that its peers had not yet logged, which hid a restore of the last minute.
-A peer now also keeps the last checkpoint before a restart (`peer_logs_the_last_checkpoint_before_a_restart`). It keeps one per minute, to bound what a corrupt peer can cause.
+A peer now also keeps the last checkpoint before a restart (`peer_logs_the_last_checkpoint_before_a_restart`). It first kept one per minute, to bound what a corrupt peer can cause,
+so a restore after another restart went unnoticed (`peer_logs_the_last_checkpoint_before_a_second_restart`). Any fixed count has that gap. Now each process's last checkpoint is logged
+under the budget of S6. Beyond the budget, the query takes the period of the `summary` as missing, so a crash loop gives exit code 4 instead of a silent gap.
 
 Limit: if all logs of a cell are restored to one instant, nothing remembers the rest.
 

@@ -91,6 +91,7 @@ enum Source {
     Supersession,
     Repair,
     Contribution(NodeId),
+    Checkpoint(NodeId),
     Alarm(Discriminant<Alarm>, Option<NodeId>),
 }
 
@@ -107,6 +108,7 @@ impl Source {
             | AuditEvent::ContributedRange { requester, .. } => {
                 Some(Self::Contribution(*requester))
             }
+            AuditEvent::PeerCheckpoint { node_id, .. } => Some(Self::Checkpoint(*node_id)),
             AuditEvent::Alarm { alarm } => {
                 let peer = match alarm {
                     Alarm::PeerMisbehaved { node_id, .. }
@@ -118,7 +120,6 @@ impl Source {
             AuditEvent::ChangeAccepted { .. }
             | AuditEvent::RepairedRange { .. }
             | AuditEvent::Erased { .. }
-            | AuditEvent::PeerCheckpoint { .. }
             | AuditEvent::Summary { .. } => None,
         }
     }

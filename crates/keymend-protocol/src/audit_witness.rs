@@ -10,7 +10,7 @@ use crate::encoding::hex_array;
 use crate::message::Message;
 use crate::{AuditEvent, BootId, Context, Instant, NodeId};
 
-/// S6: a peer causes at most two events in this time.
+/// S6: one process of a peer causes one event in this time, and one when it has ended.
 const LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A node's signature over the lines of its audit log. Only `audit query` verifies it.
@@ -39,9 +39,6 @@ pub(crate) struct AuditWitness {
 #[derive(Default)]
 struct PeerCheckpoints {
     unlogged: Option<Box<AuditCheckpoint>>,
-    /// The last checkpoint of a process that has ended. The log may have been restored since, so no
-    /// later checkpoint stands for it.
-    unlogged_before_restart: Option<Box<AuditCheckpoint>>,
     boot_id: Option<BootId>,
     next_log_at: Instant,
 }
@@ -68,27 +65,35 @@ impl AuditWitness {
         }
     }
 
-    /// Sets the latest checkpoint of `node_id` aside if `boot_id` is that of a new process.
-    pub(crate) fn handle_peer_connected(&mut self, node_id: NodeId, boot_id: BootId) {
+    /// Logs the latest checkpoint of `node_id` if `boot_id` is that of a new process. The log may have
+    /// been restored since, so no later checkpoint stands for it.
+    pub(crate) fn handle_peer_connected(
+        &mut self,
+        context: &mut Context,
+        node_id: NodeId,
+        boot_id: BootId,
+    ) {
         let peer = self.peers.entry(node_id).or_default();
-        if peer.boot_id.replace(boot_id) != Some(boot_id) && peer.unlogged_before_restart.is_none()
-        {
-            peer.unlogged_before_restart = peer.unlogged.take();
+        if peer.boot_id.replace(boot_id) != Some(boot_id) {
+            peer.log_checkpoint(context, node_id);
         }
     }
 
     /// Logs the checkpoints that are due at `now`, or all for `None`.
     pub(crate) fn log_checkpoints(&mut self, context: &mut Context, now: Option<Instant>) {
         for (&node_id, peer) in &mut self.peers {
-            if now.is_some_and(|now| now < peer.next_log_at) {
-                continue;
+            if now.is_none_or(|now| now >= peer.next_log_at) {
+                peer.log_checkpoint(context, node_id);
             }
-            for checkpoint in
-                [peer.unlogged_before_restart.take(), peer.unlogged.take()].into_iter().flatten()
-            {
-                peer.next_log_at = context.get_now() + LOG_INTERVAL;
-                context.record_event(AuditEvent::PeerCheckpoint { node_id, checkpoint });
-            }
+        }
+    }
+}
+
+impl PeerCheckpoints {
+    fn log_checkpoint(&mut self, context: &mut Context, node_id: NodeId) {
+        if let Some(checkpoint) = self.unlogged.take() {
+            self.next_log_at = context.get_now() + LOG_INTERVAL;
+            context.record_event(AuditEvent::PeerCheckpoint { node_id, checkpoint });
         }
     }
 }

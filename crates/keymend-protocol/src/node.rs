@@ -574,7 +574,7 @@ impl Node {
         self.signing.handle_peer_connected(&mut self.context, peer, boot_id);
         self.catalog.handle_peer_connected(&mut self.context, peer);
         self.reconciler.handle_peer_connected(&mut self.context, peer, boot_id);
-        self.audit_witness.handle_peer_connected(peer, boot_id);
+        self.audit_witness.handle_peer_connected(&mut self.context, peer, boot_id);
         self.health.review_holder_counts(&mut self.context);
     }
 

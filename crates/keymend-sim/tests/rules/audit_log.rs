@@ -224,27 +224,32 @@ fn peer_logs_the_latest_checkpoint_at_most_once_a_minute() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// A peer keeps one earlier checkpoint per node and minute, and the first restart takes it.
-    #[test]
-    #[should_panic(expected = "known issue: a restore after another restart goes unnoticed")]
-    fn peer_logs_the_last_checkpoint_before_a_second_restart() {
-        let mut cluster = Cluster::with_node_count(5);
-        announce_checkpoint(&mut cluster, 10);
-        for sequence in [20, 30] {
-            announce_checkpoint(&mut cluster, sequence);
-            cluster.restart_node(NodeId(1));
-            cluster.wait_until_ready();
-        }
-        announce_checkpoint(&mut cluster, 25);
-        cluster.run_for(200 * SECOND);
-        let sequences = list_logged_sequences(&cluster, NodeId(2));
-        assert!(sequences.starts_with(&[10, 20]), "{sequences:?}");
-        assert!(
-            sequences.contains(&30),
-            "known issue: a restore after another restart goes unnoticed"
-        );
+/// T4: any of the restarts can follow a restore.
+#[test]
+fn peer_logs_the_last_checkpoint_before_a_second_restart() {
+    let mut cluster = Cluster::with_node_count(5);
+    announce_checkpoint(&mut cluster, 10);
+    for sequence in [20, 30, 40] {
+        announce_checkpoint(&mut cluster, sequence);
+        cluster.restart_node(NodeId(1));
+        cluster.wait_until_ready();
     }
+    announce_checkpoint(&mut cluster, 25);
+    cluster.run_for(200 * SECOND);
+    assert_eq!(list_logged_sequences(&cluster, NodeId(2)), [10, 20, 30, 40, 25]);
+}
+
+/// S6
+#[test]
+fn restarts_cannot_flood_the_audit_log_of_a_peer() {
+    let mut cluster = Cluster::with_node_count(5);
+    for sequence in 0..200 {
+        announce_checkpoint(&mut cluster, sequence);
+        cluster.restart_node(NodeId(1));
+        cluster.wait_until_ready();
+    }
+    let is_checkpoint = |event: &AuditEvent| matches!(event, AuditEvent::PeerCheckpoint { .. });
+    let (logged_count, summarized_count) = count_events(&mut cluster, NodeId(2), is_checkpoint);
+    assert_eq!(logged_count + summarized_count, 200);
+    assert!(logged_count < 150, "{logged_count}");
 }

@@ -200,10 +200,10 @@ impl Query<'_> {
                     let event = rows.add_event(index, event, verification);
                     unsigned_events.extend(matches!(entry, LogEntry::Event(_)).then_some(event));
                     is_full = rows.count_rows() > self.arguments.max_rows;
-                } else if let Some(checkpoint) = parse_peer_checkpoint(text, self.state)
-                    && checkpoint.time_ms < self.started_at_ms
+                } else if let Some(witnessed) = parse_peer_checkpoint(text, self.state)
+                    && witnessed.checkpoint.time_ms < self.started_at_ms
                 {
-                    self.coverage.lock().witnessed.add_peer_checkpoint(&checkpoint);
+                    self.coverage.lock().witnessed.add_peer_checkpoint(&witnessed);
                 }
             }
             LogEntry::Restart => runs.extend(run.take()),

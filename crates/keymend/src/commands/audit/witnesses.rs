@@ -11,6 +11,10 @@ use serde::Deserialize;
 
 use super::find_checkpoint_signer;
 
+/// A `summary` counts the events of a minute, and each of those waits for up to a minute. The third
+/// minute covers late timers.
+const SUMMARY_PERIOD_MS: u64 = 180_000;
+
 /// The checkpoints of one process in one directory, between which no line is missing.
 #[derive(Clone)]
 pub struct CheckpointRun {
@@ -44,21 +48,44 @@ pub struct WitnessedCheckpoints {
     runs: BTreeMap<PublicKey, Vec<CheckpointRun>>,
     /// The time and the sequence number of each checkpoint that a peer has logged, by its signer.
     witnessed: BTreeMap<PublicKey, BTreeSet<(u64, u64)>>,
+    /// The time of the last checkpoint in each `summary`, by its signer. The earlier ones are unknown.
+    summaries_ms: BTreeMap<PublicKey, BTreeSet<u64>>,
 }
 
-/// Returns the checkpoint in `text`, if that is a `peer_checkpoint` event with a node's signature.
-pub fn parse_peer_checkpoint(text: &str, state: &ClusterState) -> Option<AuditCheckpoint> {
-    #[derive(Deserialize)]
-    struct Event {
-        checkpoint: AuditCheckpoint,
-    }
-    text.split_once(r#""event":"#)?.1.strip_prefix(r#""peer_checkpoint""#)?;
-    let checkpoint = serde_json::from_str::<Event>(text).ok()?.checkpoint;
+/// A checkpoint in the log of its signer's peer.
+pub struct PeerCheckpoint {
+    pub checkpoint: AuditCheckpoint,
+    /// Whether the peer only counted the checkpoints before it, because they exceeded their budget.
+    is_summary: bool,
+}
+
+/// Returns the checkpoint in `text`, if that is a `peer_checkpoint` event with a node's signature, or
+/// a `summary` of such events.
+pub fn parse_peer_checkpoint(text: &str, state: &ClusterState) -> Option<PeerCheckpoint> {
+    let (checkpoint, is_summary) = decode_peer_checkpoint(text)?;
     let AuditCheckpoint { sequence, previous_hash, time_ms, public_key, signature } = checkpoint;
     let (public_key, signature) = (public_key.0, signature.0);
     let message =
         Checkpoint { sequence, previous_hash, time_ms, public_key, signature }.encode_message();
-    find_checkpoint_signer(state, &public_key, &message, &signature).map(|_| checkpoint)
+    find_checkpoint_signer(state, &public_key, &message, &signature)?;
+    Some(PeerCheckpoint { checkpoint, is_summary })
+}
+
+fn decode_peer_checkpoint(text: &str) -> Option<(AuditCheckpoint, bool)> {
+    #[derive(Deserialize)]
+    #[serde(tag = "event", rename_all = "snake_case")]
+    enum Event {
+        PeerCheckpoint { checkpoint: AuditCheckpoint },
+        Summary { last_event: Box<Event> },
+    }
+    let kind = text.split_once(r#""event":"#)?.1;
+    kind.strip_prefix(r#""peer_checkpoint""#).or(kind.strip_prefix(r#""summary""#))?;
+    let (event, is_summary) = match serde_json::from_str(text).ok()? {
+        Event::Summary { last_event } => (*last_event, true),
+        event => (event, false),
+    };
+    let Event::PeerCheckpoint { checkpoint } = event else { return None };
+    Some((checkpoint, is_summary))
 }
 
 impl WitnessedCheckpoints {
@@ -66,13 +93,19 @@ impl WitnessedCheckpoints {
         runs.into_iter().for_each(|run| self.runs.entry(run.signer).or_default().push(run));
     }
 
-    pub fn add_peer_checkpoint(&mut self, checkpoint: &AuditCheckpoint) {
+    pub fn add_peer_checkpoint(
+        &mut self,
+        PeerCheckpoint { checkpoint, is_summary }: &PeerCheckpoint,
+    ) {
+        if *is_summary {
+            self.summaries_ms.entry(checkpoint.public_key).or_default().insert(checkpoint.time_ms);
+        }
         let witnessed = self.witnessed.entry(checkpoint.public_key).or_default();
         witnessed.insert((checkpoint.time_ms, checkpoint.sequence));
     }
 
-    /// Returns the periods in which `signer` made a checkpoint that its logs lack. Returns none if
-    /// no log of `signer` was read.
+    /// Returns the periods in which `signer` made a checkpoint that its logs lack, or that its peer
+    /// only counted. Returns none if no log of `signer` was read.
     pub fn list_missing_periods(&self, signer: &PublicKey) -> BTreeSet<MissingPeriod> {
         let Some((runs, witnessed)) = self.runs.get(signer).zip(self.witnessed.get(signer)) else {
             return BTreeSet::new();
@@ -87,15 +120,38 @@ impl WitnessedCheckpoints {
             start_ms: bounds_ms.clone().filter(|bound_ms| bound_ms < time_ms).max(),
             end_ms: bounds_ms.clone().filter(|bound_ms| bound_ms >= time_ms).min(),
         };
-        witnessed.iter().filter(is_missing).map(find_period).collect()
+        let summaries_ms = self.summaries_ms.get(signer).into_iter().flatten();
+        let summarized_periods = summaries_ms.map(|time_ms| MissingPeriod {
+            start_ms: find_period(&(time_ms.saturating_sub(SUMMARY_PERIOD_MS), 0)).start_ms,
+            end_ms: Some(*time_ms),
+        });
+        witnessed.iter().filter(is_missing).map(find_period).chain(summarized_periods).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use keymend_crypto::identity::Signature;
+    use keymend_protocol::{AuditEvent, NodeId};
 
     use super::*;
+
+    #[test]
+    fn period_of_summarized_checkpoints_is_missing() {
+        let (public_key, previous_hash) = (PublicKey([1; 32]), [0; 32]);
+        let (sequence, time_ms, signature) = (20, 500_000, Signature([0; 64]));
+        let checkpoint =
+            AuditCheckpoint { sequence, previous_hash, time_ms, public_key, signature }.into();
+        let last_event = AuditEvent::PeerCheckpoint { node_id: NodeId(1), checkpoint }.into();
+        let text = serde_json::to_string(&AuditEvent::Summary { count: 2, last_event }).unwrap();
+        let (checkpoint, is_summary) = decode_peer_checkpoint(&text).unwrap();
+        let mut checkpoints = WitnessedCheckpoints::default();
+        checkpoints.add_peer_checkpoint(&PeerCheckpoint { checkpoint, is_summary });
+        let runs = [(5, 100_000), (10, 400_000), (sequence, time_ms)];
+        checkpoints.add_runs(runs.map(|run| CheckpointRun::new(public_key, run.0, run.1)));
+        let expected = MissingPeriod { start_ms: Some(100_000), end_ms: Some(time_ms) };
+        assert_eq!(checkpoints.list_missing_periods(&public_key), [expected].into());
+    }
 
     #[test]
     fn checkpoint_is_missing_unless_one_run_has_its_time_and_sequence_number() {
@@ -119,7 +175,7 @@ mod tests {
             let (previous_hash, signature) = ([0; 32], Signature([0; 64]));
             let checkpoint =
                 AuditCheckpoint { sequence, previous_hash, time_ms, public_key, signature };
-            checkpoints.add_peer_checkpoint(&checkpoint);
+            checkpoints.add_peer_checkpoint(&PeerCheckpoint { checkpoint, is_summary: false });
             assert!(checkpoints.list_missing_periods(&public_key).is_empty());
             checkpoints.add_runs(runs.clone());
             let expected = expected.map(|(start_ms, end_ms)| MissingPeriod { start_ms, end_ms });
