@@ -362,11 +362,14 @@ pub struct ErrorBody {
     pub retryable: bool,
     /// Names the field and the value.
     pub message: String,
+    /// With `overloaded`: the time for which the node expects its queue to stay full.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u32>,
 }
 
 impl From<RequestError> for ErrorBody {
-    fn from(RequestError { code, message }: RequestError) -> Self {
-        Self { code, retryable: code.is_retryable(), message }
+    fn from(RequestError { code, message, retry_after_ms }: RequestError) -> Self {
+        Self { code, retryable: code.is_retryable(), message, retry_after_ms }
     }
 }
 
@@ -374,7 +377,8 @@ impl From<ErrorBody> for RequestError {
     fn from(body: ErrorBody) -> Self {
         // C3: an unknown code follows `retryable`.
         let is_transient = body.code == ErrorCode::Unknown && body.retryable;
-        Self::new(if is_transient { ErrorCode::Unavailable } else { body.code }, body.message)
+        let code = if is_transient { ErrorCode::Unavailable } else { body.code };
+        Self { code, message: body.message, retry_after_ms: body.retry_after_ms }
     }
 }
 

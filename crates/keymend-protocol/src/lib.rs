@@ -62,7 +62,8 @@ pub use invariant::InvariantError;
 pub use keymend_types::{
     BootId, ChangeDigest, ClusterId, DealingId, ImportId, IncarnationDigest, KeyId, LayoutDigest,
     Namespace, NodeId, ParseError, RecordDigest, RecoverySetId, RequestId, Seed, StateDigest,
-    VERSION, Version, attempts, cluster, encoding, redact_secrets, verdict,
+    VERSION, Version, attempts, cluster, decision, encoding, redact_secrets, response_time,
+    verdict,
 };
 pub use limits::Limits;
 pub use link::LinkInfo;

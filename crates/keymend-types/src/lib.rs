@@ -6,6 +6,7 @@
 pub mod api;
 pub mod attempts;
 pub mod cluster;
+pub mod decision;
 pub mod encoding;
 mod id;
 pub mod key;
@@ -13,6 +14,7 @@ pub mod list;
 pub mod merkle;
 pub mod recovery_report;
 mod redaction;
+pub mod response_time;
 pub mod transfer;
 pub mod verdict;
 mod version;

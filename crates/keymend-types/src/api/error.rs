@@ -1,5 +1,7 @@
 //! Errors that clients see.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -11,12 +13,19 @@ pub struct RequestError {
     pub code: ErrorCode,
     /// Names the field and the value.
     pub message: String,
+    /// With `overloaded`: the time for which the node expects its queue to stay full.
+    pub retry_after_ms: Option<u32>,
 }
 
 impl RequestError {
     /// Creates an error.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into() }
+        Self { code, message: message.into(), retry_after_ms: None }
+    }
+
+    /// Sets `retry_after_ms` to `delay`.
+    pub fn with_retry_after(self, delay: Duration) -> Self {
+        Self { retry_after_ms: Some(delay.as_millis().try_into().unwrap_or(u32::MAX)), ..self }
     }
 }
 
