@@ -37,4 +37,6 @@ pub use process::{
 };
 pub use salvage::{SalvageReport, salvage_shares};
 pub use server::check_certificate;
-pub use storage::{AUDIT_WARNING_DAYS, AuditCapacity, erase_damage, read_starting_state};
+pub use storage::{
+    AUDIT_WARNING_DAYS, AuditCapacity, erase_damage, read_starting_state, store_catalog_rows,
+};

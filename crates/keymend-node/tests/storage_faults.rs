@@ -339,3 +339,19 @@ async fn state_is_not_reported_as_stored_until_a_start_has_rewritten_it() {
     fs::remove_dir(&temporary_path).unwrap();
     cluster.wait_for_status(1, |status| status.stored_state_digest == digest).await;
 }
+
+/// D2
+#[tokio::test]
+async fn removed_catalog_raises_an_alarm_and_is_written_again() {
+    let cluster = TestCluster::start().await;
+    let key_id = cluster.create_keys(1).await[0];
+    let path = cluster.configs[&1].data_directory.join("catalog");
+    let has_row = async || {
+        let content = fs::read(&path).unwrap_or_default();
+        content.windows(key_id.0.len()).any(|bytes| bytes == key_id.0)
+    };
+    wait_until("the catalog has the row", has_row).await;
+    fs::remove_file(&path).unwrap();
+    cluster.wait_for_status(1, |status| status.alarm_count == 1).await;
+    wait_until("the catalog has the row again", has_row).await;
+}

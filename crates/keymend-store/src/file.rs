@@ -123,6 +123,14 @@ pub(crate) fn create_atomically(
     path: &Path,
     content: &[u8],
 ) -> Result<(File, FileStamp), StoreError> {
+    create_atomically_with(path, |file| file.write_all(content))
+}
+
+/// Like [`create_atomically`], with the output of `write_content`.
+pub(crate) fn create_atomically_with(
+    path: &Path,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> Result<(File, FileStamp), StoreError> {
     let temporary_path = path.with_added_extension("tmp");
     let (file, stamp) = OpenOptions::new()
         .read(true)
@@ -132,7 +140,7 @@ pub(crate) fn create_atomically(
         .mode(0o600)
         .open(&temporary_path)
         .and_then(|mut file| {
-            file.write_all(content)?;
+            write_content(&mut file)?;
             // D2: a stamp from after the rename could include the change of another process.
             let stamp = stamp_file(&file)?;
             file.sync_all()?;

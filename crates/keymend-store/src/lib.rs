@@ -15,6 +15,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod appendable_file;
 pub mod audit;
 mod cipher;
 mod directory;
@@ -29,6 +30,7 @@ mod sealing_key;
 mod shares;
 mod watched_file;
 
+pub use appendable_file::AppendableFile;
 pub use directory::{ClusterStatePart, DataDirectory};
 pub use error::StoreError;
 pub use header::{DIRECTORY_FORMAT_VERSION, FORMAT_VERSION};

@@ -142,6 +142,8 @@ impl Seed {
 impl KeyId {
     /// The lowest value, at which scans start.
     pub const MIN: Self = Self([0; 40]);
+    /// The highest key ID.
+    pub const MAX: Self = Self([0xff; 40]);
 
     /// Joins `seed` and `fingerprint`.
     pub fn new(seed: Seed, fingerprint: [u8; 24]) -> Self {

@@ -1,44 +1,55 @@
-//! The catalog's file and its thread. The cell has the same rows, so a damaged file is replaced.
+//! The catalog's thread, which runs the jobs on its files, syncs them, and restores changed ones.
 
-use std::fs::{self, File};
+mod block;
+mod files;
+mod redb_import;
+mod shard;
+
+use std::fs;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::OpenOptionsExt;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
-use keymend_protocol::Priority;
-use keymend_protocol::catalog::{CatalogItems, CatalogJob, CatalogStore};
-use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinition};
+use keymend_protocol::catalog::{
+    CHILD_COUNT, CatalogJob, CatalogStore, CatalogTable, Prefix, Row, Summary,
+};
+use keymend_protocol::{KeyId, Priority};
 
+use self::files::{CatalogFiles, MAX_RECENT_ROWS};
 use super::JoinGuard;
 use crate::NodeError;
 use crate::driver::{Event, EventSender};
 use crate::workers::{BACKGROUND_NICE_INCREMENT, lower_thread_priority};
 
-/// A damaged file can make the database panic, so a panic of this thread does not end the process.
+/// A damaged file can make [`redb_import`] panic, so a panic of this thread does not end the process.
 pub(crate) const CATALOG_THREAD_NAME: &str = "catalog";
-const FILE_NAME: &str = "catalog";
-const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("items");
-const CACHE_BYTES: usize = 16 << 20;
 /// A crash loses the rows of at most this long.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
-/// Opening verifies the whole file, so a failing disk is retried only this often.
+/// Files that fail to open are retried only this often.
 const REOPEN_DELAY: Duration = Duration::from_secs(5);
 
-/// Sends jobs to the catalog's thread. Dropping it syncs the file.
+/// Sends jobs to the catalog's thread. Dropping it syncs the files.
 pub(crate) struct CatalogThread {
     sender: Sender<CatalogJob>,
     _thread: JoinGuard,
 }
 
 impl CatalogThread {
-    /// Starts the thread. It opens the file for its first job, so the start does not wait for it.
+    /// Starts the thread. It opens the files for its first job, so the start does not wait for them.
     pub fn start_thread(data_directory: &Path, events: EventSender) -> Result<Self, NodeError> {
         let (sender, receiver) = mpsc::channel();
-        let file = CatalogFile::new(data_directory);
-        let run_thread = move || run_jobs(file, &receiver, &events);
+        let metadata = fs::metadata(data_directory)
+            .map_err(|cause| NodeError::System { operation: "inspect data_directory", cause })?;
+        let store = LazyStore {
+            directory: data_directory.to_owned(),
+            device: metadata.dev(),
+            files: None,
+            reopen_at: Instant::now(),
+            is_restoring: false,
+        };
+        let run_thread = move || store.run_jobs(&receiver, &events);
         Ok(Self { sender, _thread: JoinGuard::spawn_thread(CATALOG_THREAD_NAME, run_thread)? })
     }
 
@@ -48,136 +59,94 @@ impl CatalogThread {
     }
 }
 
-fn run_jobs(mut file: CatalogFile, receiver: &Receiver<CatalogJob>, events: &EventSender) {
-    lower_thread_priority(BACKGROUND_NICE_INCREMENT);
-    loop {
-        let job = match file.sync_at {
-            Some(time) => receiver.recv_timeout(time.saturating_duration_since(Instant::now())),
-            None => receiver.recv().map_err(RecvTimeoutError::from),
-        };
-        match job {
-            Ok(job) => {
-                let completions = vec![job.run(&mut file)];
-                events.send_event(Event::JobsFinished(Priority::Background, completions));
-            }
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return,
-        }
-        if file.sync_at.take_if(|time| *time <= Instant::now()).is_some() {
-            file.access_database(|database| Ok(database.begin_write()?.commit()?));
-        }
+/// Adds `rows` to the catalog of a stopped node, for a tool that fills a test cluster's stores.
+/// Returns whether they are durable. Ascending rows are the fastest.
+pub fn store_catalog_rows(data_directory: &Path, rows: impl Iterator<Item = Row>) -> bool {
+    let mut rows = rows.peekable();
+    let open_files = |metadata: fs::Metadata| {
+        CatalogFiles::open(data_directory, metadata.dev(), MAX_RECENT_ROWS)
+    };
+    let Ok(mut files) = fs::metadata(data_directory).and_then(open_files) else { return false };
+    while rows.peek().is_some() && files.error.is_none() {
+        CatalogTable(&mut files).raise_rows(rows.by_ref().take(1 << 14));
     }
+    files.sync_rows();
+    files.error.is_none()
 }
 
-/// A [`CatalogStore`] in a B-tree on disk, with a bounded cache.
-struct CatalogFile {
-    path: PathBuf,
-    database: Option<Database>,
-    /// When the unsynced batches are due.
-    sync_at: Option<Instant>,
-    failed_at: Option<Instant>,
+/// Opens the files on demand.
+struct LazyStore {
+    directory: PathBuf,
+    device: u64,
+    files: Option<CatalogFiles>,
+    reopen_at: Instant,
+    /// Whether a changed file has raised its alarm and is not restored yet.
+    is_restoring: bool,
 }
 
-impl CatalogFile {
-    fn new(data_directory: &Path) -> Self {
-        Self {
-            path: data_directory.join(FILE_NAME),
-            database: None,
-            sync_at: None,
-            failed_at: None,
-        }
-    }
-
-    /// Opens the database if necessary, and runs `operation`. A failure closes the database.
-    fn access_database<T>(
-        &mut self,
-        operation: impl FnOnce(&Database) -> Result<T, redb::Error>,
-    ) -> Option<T> {
-        if self.failed_at.is_some_and(|time| time.elapsed() < REOPEN_DELAY) {
-            return None;
-        }
-        let (database, path) = (self.database.take(), &self.path);
-        let result = catch_unwind(AssertUnwindSafe(|| {
-            let database = database.map_or_else(|| open_or_replace_database(path), Ok)?;
-            Ok::<_, redb::Error>((operation(&database)?, database))
-        }));
-        match result {
-            Ok(Ok((output, database))) => {
-                self.database = Some(database);
-                return Some(output);
-            }
-            Ok(Err(error)) => tracing::warn!(?path, %error, "cannot access the catalog"),
-            Err(_) => self.clear_items(),
-        }
-        self.failed_at = Some(Instant::now());
-        None
-    }
-}
-
-fn open_or_replace_database(path: &Path) -> Result<Database, redb::Error> {
-    open_database(path).or_else(|error| match error {
-        // An empty file is of no use on a full or read-only volume either.
-        redb::Error::Io(ref cause)
-            if cause.raw_os_error().is_some_and(|code| code != libc::EIO) =>
-        {
-            Err(error)
-        }
-        _ => {
-            tracing::warn!(?path, %error, "replacing the damaged catalog from the cell");
-            fs::remove_file(path)?;
-            open_database(path)
-        }
-    })
-}
-
-fn open_database(path: &Path) -> Result<Database, redb::Error> {
-    let file = File::options()
-        .read(true)
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .mode(0o600)
-        .open(path)?;
-    let mut builder = Database::builder();
-    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-    Ok(builder.create_with_backend(redb::backends::FileBackend::new(file))?)
-}
-
-impl CatalogStore for CatalogFile {
-    fn read_items(&mut self, range: RangeInclusive<&[u8]>, limit: usize) -> Option<CatalogItems> {
-        self.access_database(|database| {
-            let table = match database.begin_read()?.open_table(TABLE) {
-                Err(redb::TableError::TableDoesNotExist(_)) => return Ok(Vec::new()),
-                table => table?,
+impl LazyStore {
+    /// Maintenance follows a job, and each pass has one. So an idle catalog causes no wake-up.
+    fn run_jobs(mut self, receiver: &Receiver<CatalogJob>, events: &EventSender) {
+        lower_thread_priority(BACKGROUND_NICE_INCREMENT);
+        let mut maintain_at: Option<Instant> = None;
+        loop {
+            let job = match maintain_at {
+                Some(time) => receiver.recv_timeout(time.saturating_duration_since(Instant::now())),
+                None => receiver.recv().map_err(RecvTimeoutError::from),
             };
-            let items = table.range(range)?.take(limit).map(|item| {
-                item.map(|(key, value)| (key.value().to_vec(), value.value().to_vec()))
-            });
-            Ok(items.collect::<Result<_, _>>()?)
-        })
-    }
-
-    fn write_items(&mut self, items: CatalogItems) -> bool {
-        self.sync_at.get_or_insert_with(|| Instant::now() + SYNC_INTERVAL);
-        let write_batch = |database: &Database| {
-            let mut transaction = database.begin_write()?;
-            transaction.set_durability(Durability::None)?;
-            let mut table = transaction.open_table(TABLE)?;
-            for (key, value) in &items {
-                table.insert(&key[..], &value[..])?;
+            match job {
+                Ok(job) => {
+                    maintain_at.get_or_insert_with(|| Instant::now() + SYNC_INTERVAL);
+                    let completions = vec![job.run(&mut self)];
+                    events.send_event(Event::JobsFinished(Priority::Background, completions));
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return self.maintain_files(events),
             }
-            drop(table);
-            Ok(transaction.commit()?)
-        };
-        self.access_database(write_batch).is_some()
+            if maintain_at.take_if(|time| *time <= Instant::now()).is_some() {
+                self.maintain_files(events);
+            }
+        }
     }
 
-    fn clear_items(&mut self) {
-        // Closing writes to the damaged file.
-        let database = self.database.take();
-        let _ = catch_unwind(AssertUnwindSafe(|| drop(database)));
-        let result = fs::remove_file(&self.path);
-        tracing::warn!(path = ?self.path, ?result, "replacing the damaged catalog from the cell");
+    fn maintain_files(&mut self, events: &EventSender) {
+        let Some(files) = &mut self.files else { return };
+        if let Some(path) = files.find_changed_file() {
+            if !self.is_restoring {
+                events.send_event(Event::FileChanged(path));
+            }
+            files.restore_files();
+            self.is_restoring = files.find_changed_file().is_some();
+        } else {
+            files.sync_rows();
+        }
+        if let Some(error) = files.error.take() {
+            tracing::warn!(directory = ?self.directory, %error, "cannot access the catalog");
+        }
+    }
+
+    fn open_files(&mut self) -> Option<&mut CatalogFiles> {
+        if self.files.is_none() && self.reopen_at <= Instant::now() {
+            let result = CatalogFiles::open(&self.directory, self.device, MAX_RECENT_ROWS);
+            let log_error = |error: &_| tracing::warn!(directory = ?self.directory, %error, "cannot open the catalog");
+            self.files = result.inspect_err(log_error).ok();
+            self.reopen_at = Instant::now() + REOPEN_DELAY;
+        }
+        self.files.as_mut()
+    }
+}
+
+impl CatalogStore for LazyStore {
+    fn read_rows(&mut self, range: RangeInclusive<KeyId>, limit: usize) -> Option<Vec<Row>> {
+        self.open_files()?.read_rows(range, limit)
+    }
+
+    fn raise_rows(&mut self, rows: Vec<Row>) -> Option<usize> {
+        self.open_files()?.raise_rows(rows)
+    }
+
+    fn get_summaries(&mut self, parent: Prefix) -> Option<[Summary; CHILD_COUNT]> {
+        self.open_files()?.get_summaries(parent)
     }
 }
 

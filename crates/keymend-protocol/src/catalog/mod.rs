@@ -27,7 +27,7 @@ use self::row::compute_page_digest;
 pub use self::row::{CHILD_COUNT, Page, PageDigest, Prefix, Row, Summary, VersionRank};
 use self::scan::{OwnKeys, ScannedSlice};
 use self::table::start_table_job;
-pub use self::table::{CatalogItems, CatalogJob, CatalogStore, CatalogTable};
+pub use self::table::{CatalogJob, CatalogStore, CatalogTable, MemoryCatalog, SummaryTree};
 use crate::api::NodeState;
 use crate::cluster::LayoutId;
 use crate::event::Event;

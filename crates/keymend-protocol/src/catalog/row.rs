@@ -47,6 +47,11 @@ impl Row {
         self.rank > (version.layout, version.number)
     }
 
+    /// Returns whether a catalog stores this row if `stored` is its row of the same key.
+    pub fn is_replacement_for(&self, stored: Option<&Self>) -> bool {
+        stored.is_none_or(|stored| self.rank > stored.rank)
+    }
+
     pub(super) fn compute_hash(&self) -> u128 {
         u128::from_le_bytes(hash_value("keymend/7/catalog-row", self))
     }
@@ -101,14 +106,16 @@ impl Prefix {
     /// Returns the index of the child that has `key_id`, if this prefix has it.
     pub fn find_child_index(self, key_id: &KeyId) -> Option<usize> {
         let child = Self::from_key(key_id, self.depth + 1);
-        (0..CHILD_COUNT).find(|index| self.get_child(*index) == child)
+        let index = (child.bits >> (64 - 4 * u32::from(child.depth))) as usize % CHILD_COUNT;
+        (self.get_child(index) == child).then_some(index)
     }
 
     pub(super) fn contains_prefix(self, other: Self) -> bool {
         other.depth >= self.depth && other.bits & !self.get_suffix_mask() == self.bits
     }
 
-    pub(super) fn get_key_range(self) -> RangeInclusive<KeyId> {
+    /// Returns the key IDs with this prefix.
+    pub fn get_key_range(self) -> RangeInclusive<KeyId> {
         let create_key_id = |bits: u64, filler: u8| {
             let mut key_id = KeyId([filler; 40]);
             key_id.0[..8].copy_from_slice(&bits.to_be_bytes());

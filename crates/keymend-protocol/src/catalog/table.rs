@@ -1,53 +1,95 @@
-//! The rows and their summaries in an ordered map, which the driver keeps on disk.
-//!
-//! A key of the map is `r` and a key ID for a row, or `s`, a depth and 8 bytes for a summary.
+//! The rows and their summaries, which the driver keeps on disk.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::CatalogResult;
 use super::row::{CHILD_COUNT, Page, Prefix, Row, Summary};
-use crate::encoding::{decode_value, encode_value, hash_parts};
 use crate::schedule::JobResult;
 use crate::{Completion, Context, KeyId};
 
 /// Summaries are stored down to this depth, where 10 million rows give 153 per prefix.
 const STORED_DEPTH: u8 = 4;
-const CHECKSUM_LENGTH: usize = 4;
 
-/// Pairs of a key and a value of a [`CatalogStore`], in ascending order.
-pub type CatalogItems = Vec<(Vec<u8>, Vec<u8>)>;
-
-/// An ordered map of byte strings. A crash may undo its latest batches, and a driver may empty a
-/// damaged one, because the cell has the same rows.
+/// The highest row of each key. A crash may undo the latest writes, and a driver may drop damaged
+/// rows, because the cell has the same ones. Each method returns `None` if the store fails.
 pub trait CatalogStore {
-    /// Returns the first `limit` items in `range`, or `None` if the store is unavailable.
-    fn read_items(&mut self, range: RangeInclusive<&[u8]>, limit: usize) -> Option<CatalogItems>;
+    /// Returns the first `limit` rows in `range`.
+    fn read_rows(&mut self, range: RangeInclusive<KeyId>, limit: usize) -> Option<Vec<Row>>;
 
-    /// Inserts or replaces all of `items`, or none. Returns whether it did.
-    fn write_items(&mut self, items: CatalogItems) -> bool;
+    /// Stores each of `rows` that is above the stored row of its key, and returns their number.
+    /// Their key IDs are strictly ascending.
+    fn raise_rows(&mut self, rows: Vec<Row>) -> Option<usize>;
 
-    /// Removes every item, because one has failed its checksum.
-    fn clear_items(&mut self);
+    /// Returns [`SummaryTree::get_children`] for all rows.
+    fn get_summaries(&mut self, parent: Prefix) -> Option<[Summary; CHILD_COUNT]>;
 }
 
-impl CatalogStore for BTreeMap<Vec<u8>, Vec<u8>> {
-    fn read_items(&mut self, range: RangeInclusive<&[u8]>, limit: usize) -> Option<CatalogItems> {
-        let items = self.range(range.start().to_vec()..=range.end().to_vec()).take(limit);
-        Some(items.map(|(key, value)| (key.clone(), value.clone())).collect())
+/// The summaries of a set of rows, for the prefixes of the first 4 depths.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SummaryTree(BTreeMap<Prefix, Box<[Summary; CHILD_COUNT]>>);
+
+impl SummaryTree {
+    /// Adds `row`, and removes the `replaced` row of its key.
+    pub fn replace_row(&mut self, replaced: Option<&Row>, row: &Row) {
+        let difference = Summary {
+            row_count: replaced.is_none().into(),
+            hash_sum: row.compute_hash().wrapping_sub(replaced.map_or(0, Row::compute_hash)),
+        };
+        for parent in (0..STORED_DEPTH).map(|depth| Prefix::from_key(&row.key_id, depth)) {
+            let index = parent.find_child_index(&row.key_id).expect("parent has the key");
+            self.0.entry(parent).or_default()[index].add_summary(difference);
+        }
     }
 
-    fn write_items(&mut self, items: CatalogItems) -> bool {
-        self.extend(items);
-        true
+    /// Returns the summary of each child of `parent`, whose depth is below 4.
+    pub fn get_children(&self, parent: Prefix) -> [Summary; CHILD_COUNT] {
+        self.0.get(&parent).map(|children| **children).unwrap_or_default()
+    }
+}
+
+/// A [`CatalogStore`] for simulations and tests.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryCatalog {
+    rows: BTreeMap<KeyId, Row>,
+    summaries: SummaryTree,
+}
+
+impl MemoryCatalog {
+    /// Removes all rows.
+    pub fn clear(&mut self) {
+        *self = Self::default();
     }
 
-    fn clear_items(&mut self) {
-        self.clear();
+    /// Returns the row of `key_id`.
+    pub fn find_row(&self, key_id: &KeyId) -> Option<&Row> {
+        self.rows.get(key_id)
+    }
+
+    /// Returns all rows in ascending order.
+    pub fn list_rows(&self) -> Vec<Row> {
+        self.rows.values().copied().collect()
+    }
+}
+
+impl CatalogStore for MemoryCatalog {
+    fn read_rows(&mut self, range: RangeInclusive<KeyId>, limit: usize) -> Option<Vec<Row>> {
+        Some(self.rows.range(range).take(limit).map(|(_, row)| *row).collect())
+    }
+
+    fn raise_rows(&mut self, mut rows: Vec<Row>) -> Option<usize> {
+        rows.retain(|row| row.is_replacement_for(self.find_row(&row.key_id)));
+        for row in &rows {
+            self.summaries.replace_row(self.rows.insert(row.key_id, *row).as_ref(), row);
+        }
+        Some(rows.len())
+    }
+
+    fn get_summaries(&mut self, parent: Prefix) -> Option<[Summary; CHILD_COUNT]> {
+        Some(self.summaries.get_children(parent))
     }
 }
 
@@ -75,18 +117,13 @@ pub(super) fn start_table_job(
     context.actions.push_back(crate::Action::AccessCatalog(CatalogJob(Box::new(work))));
 }
 
-/// The typed view of a [`CatalogStore`]. Each method returns `None` if the store fails.
+/// The operations on any [`CatalogStore`]. Each method returns `None` if the store fails.
 pub struct CatalogTable<'a>(pub &'a mut dyn CatalogStore);
 
 impl CatalogTable<'_> {
     /// Returns the first `limit` rows in `range`.
     pub fn read_rows(&mut self, range: RangeInclusive<KeyId>, limit: usize) -> Option<Vec<Row>> {
-        let [first, last] = [range.start(), range.end()].map(encode_row_key);
-        let values = self.read_values(&first, &last, limit)?.into_iter();
-        let create_row = |(key, (rank, namespace)): (Vec<u8>, _)| {
-            Some(Row { key_id: KeyId(*key.last_chunk()?), rank, namespace })
-        };
-        values.map(create_row).collect()
+        self.0.read_rows(range, limit)
     }
 
     /// Returns the rows of `page`, unless there are more than `limit`.
@@ -100,18 +137,12 @@ impl CatalogTable<'_> {
 
     /// Returns the summary of each child of `parent`.
     pub(super) fn read_summaries(&mut self, parent: Prefix) -> Option<[Summary; CHILD_COUNT]> {
-        let mut summaries = [Summary::default(); CHILD_COUNT];
-        if parent.depth >= STORED_DEPTH {
-            for row in self.read_rows(parent.get_key_range(), usize::MAX)? {
-                summaries[parent.find_child_index(&row.key_id)?]
-                    .add_summary(Summary::from_row(&row));
-            }
-            return Some(summaries);
+        if parent.depth < STORED_DEPTH {
+            return self.0.get_summaries(parent);
         }
-        let keys: [_; CHILD_COUNT] =
-            std::array::from_fn(|index| encode_summary_key(parent.get_child(index)));
-        for (key, summary) in self.read_values(&keys[0], &keys[CHILD_COUNT - 1], CHILD_COUNT)? {
-            summaries[keys.binary_search(&key).ok()?] = summary;
+        let mut summaries = [Summary::default(); CHILD_COUNT];
+        for row in self.read_rows(parent.get_key_range(), usize::MAX)? {
+            summaries[parent.find_child_index(&row.key_id)?].add_summary(Summary::from_row(&row));
         }
         Some(summaries)
     }
@@ -121,71 +152,9 @@ impl CatalogTable<'_> {
         let mut rows: Vec<_> = rows.into_iter().collect();
         rows.sort_unstable_by(|left, right| right.cmp(left));
         rows.dedup_by_key(|row| row.key_id);
-        let (mut items, mut differences) = (Vec::new(), BTreeMap::<_, Summary>::new());
-        for row in rows.into_iter().rev() {
-            let mut difference = Summary::from_row(&row);
-            match self.read_rows(row.key_id..=row.key_id, 1)?.pop() {
-                Some(stored) if stored.rank >= row.rank => continue,
-                Some(stored) => {
-                    let hash_sum = difference.hash_sum.wrapping_sub(stored.compute_hash());
-                    difference = Summary { row_count: 0, hash_sum };
-                }
-                None => {}
-            }
-            items.push(encode_item(encode_row_key(&row.key_id), &(row.rank, row.namespace)));
-            for depth in 1..=STORED_DEPTH {
-                let prefix = Prefix::from_key(&row.key_id, depth);
-                differences.entry(prefix).or_default().add_summary(difference);
-            }
-        }
-        let row_count = items.len();
-        for (prefix, mut summary) in differences {
-            let key = encode_summary_key(prefix);
-            for (_, stored) in self.read_values(&key, &key, 1)? {
-                summary.add_summary(stored);
-            }
-            items.push(encode_item(key, &summary));
-        }
-        (row_count == 0 || self.0.write_items(items)).then_some(row_count)
+        rows.reverse();
+        self.0.raise_rows(rows)
     }
-
-    /// A misread row would report a key as lost, so it empties the store instead.
-    fn read_values<T: DeserializeOwned>(
-        &mut self,
-        first: &[u8],
-        last: &[u8],
-        limit: usize,
-    ) -> Option<Vec<(Vec<u8>, T)>> {
-        let decode_item = |(key, bytes): (Vec<u8>, Vec<u8>)| {
-            let (value, checksum) = bytes.split_last_chunk()?;
-            let value = decode_value(value).filter(|_| *checksum == compute_checksum(&key, value));
-            Some((key, value?))
-        };
-        let items = self.0.read_items(first..=last, limit)?;
-        let values: Option<Vec<_>> = items.into_iter().map(decode_item).collect();
-        if values.is_none() {
-            self.0.clear_items();
-        }
-        values
-    }
-}
-
-fn encode_row_key(key_id: &KeyId) -> Vec<u8> {
-    [&b"r"[..], &key_id.0].concat()
-}
-
-fn encode_summary_key(prefix: Prefix) -> Vec<u8> {
-    [&[b's', prefix.depth][..], &prefix.bits.to_be_bytes()].concat()
-}
-
-fn encode_item(key: Vec<u8>, value: &impl Serialize) -> (Vec<u8>, Vec<u8>) {
-    let mut bytes = encode_value(value);
-    bytes.extend(compute_checksum(&key, &bytes));
-    (key, bytes)
-}
-
-fn compute_checksum(key: &[u8], value: &[u8]) -> [u8; CHECKSUM_LENGTH] {
-    hash_parts("keymend/7/catalog-item", &[key, value])
 }
 
 #[cfg(test)]
@@ -193,6 +162,7 @@ pub(super) mod tests {
     use super::*;
     use crate::LayoutDigest;
     use crate::cluster::LayoutId;
+    use crate::encoding::hash_parts;
 
     pub(in crate::catalog) fn create_row(index: u16, number: u64) -> Row {
         let mut key_id = KeyId([0; 40]);
@@ -203,7 +173,7 @@ pub(super) mod tests {
 
     #[test]
     fn keeps_the_highest_row_of_each_key_and_their_summaries() {
-        let mut store = BTreeMap::new();
+        let mut store = MemoryCatalog::default();
         let mut table = CatalogTable(&mut store);
         assert_eq!(table.raise_rows((0..300).map(|index| create_row(index, 2))), Some(300));
         let updates = [(0, 1), (1, 2), (2, 3), (2, 5), (2, 4), (300, 1)];
@@ -224,14 +194,5 @@ pub(super) mod tests {
         let page = Page { parent: Prefix::default(), child_mask: u16::MAX };
         assert_eq!(table.read_page(page, 301), Some(rows));
         assert_eq!(table.read_page(page, 300), None);
-    }
-
-    #[test]
-    fn misread_row_empties_the_store() {
-        let (mut store, row) = (BTreeMap::new(), create_row(0, 2));
-        CatalogTable(&mut store).raise_rows([row]);
-        store.get_mut(&encode_row_key(&row.key_id)).unwrap()[17] += 1;
-        assert_eq!(CatalogTable(&mut store).read_rows(row.key_id..=row.key_id, 1), None);
-        assert!(store.is_empty());
     }
 }

@@ -23,7 +23,7 @@ pub struct Disk {
     /// The key entries.
     pub entries: BTreeMap<KeyId, Arc<KeyEntry>>,
     /// The rows of the catalog, and their summaries.
-    pub catalog: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub catalog: keymend_protocol::catalog::MemoryCatalog,
     /// R8: whether the directory has the marker `inventory-complete`.
     pub has_complete_inventory: bool,
     /// R8: whether it has the marker `store-lost`.

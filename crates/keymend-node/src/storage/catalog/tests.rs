@@ -1,9 +1,11 @@
-use keymend_protocol::catalog::{CatalogTable, Row};
+use keymend_protocol::catalog::MemoryCatalog;
 use keymend_protocol::cluster::LayoutId;
-use keymend_protocol::encoding::hash_parts;
-use keymend_protocol::{KeyId, LayoutDigest, Seed};
+use keymend_protocol::encoding::{encode_value, hash_parts};
+use keymend_protocol::{LayoutDigest, Seed};
 
 use super::*;
+
+const ALL_KEYS: RangeInclusive<KeyId> = KeyId::MIN..=KeyId::MAX;
 
 fn create_row(seed: u128) -> Row {
     let fingerprint = hash_parts("test", &[&seed.to_be_bytes()]);
@@ -14,39 +16,154 @@ fn create_row(seed: u128) -> Row {
     }
 }
 
-fn read_all_rows(file: &mut CatalogFile) -> Option<Vec<Row>> {
-    CatalogTable(file).read_rows(KeyId::MIN..=KeyId([0xff; 40]), usize::MAX)
+fn hash_index(label: &str, index: u32) -> u128 {
+    u128::from_be_bytes(hash_parts(label, &[&index.to_be_bytes()]))
+}
+
+/// Returns sorted rows in the first 2 shards, so that those have several blocks.
+fn create_rows(row_count: u32) -> Vec<Row> {
+    let mut rows =
+        Vec::from_iter((0..row_count).map(|index| create_row(hash_index("", index) >> 5)));
+    rows.sort_unstable();
+    rows
+}
+
+fn open_files(directory: &Path, max_recent_rows: usize) -> CatalogFiles {
+    CatalogFiles::open(directory, fs::metadata(directory).unwrap().dev(), max_recent_rows).unwrap()
+}
+
+fn list_paths(directory: &Path) -> Vec<PathBuf> {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+/// Stores `rows` in 2 shard files and the log.
+fn write_rows(directory: &Path, rows: &[Row]) -> CatalogFiles {
+    let mut files = open_files(directory, 100);
+    for rows in rows.chunks(90) {
+        assert_eq!(files.raise_rows(rows.to_vec()), Some(rows.len()));
+    }
+    assert_eq!(list_paths(directory).len(), 3);
+    files
 }
 
 #[test]
-fn damaged_file_yields_its_own_rows_or_none_and_is_usable_again() {
-    let directory = tempfile::tempdir().unwrap();
-    let rows: Vec<_> = (0..500).map(create_row).collect();
-    let mut file = CatalogFile::new(directory.path());
-    assert_eq!(CatalogTable(&mut file).raise_rows(rows.clone()), Some(rows.len()));
-    let path = file.path.clone();
-    drop(file);
-    assert_eq!(read_all_rows(&mut CatalogFile::new(directory.path())).as_ref(), Some(&rows));
-    let content = fs::read(&path).unwrap();
-    let used_offsets = (0..content.len()).step_by(997).filter(|offset| content[*offset] != 0);
-    let flipped = used_offsets.map(|offset| {
-        let mut damaged = content.clone();
-        damaged[offset] ^= 0x55;
-        damaged
-    });
-    let replaced = [content[..5000].to_vec(), vec![0; content.len()], b"text".to_vec(), Vec::new()];
-    let mut emptied_count = 0;
-    for damaged in flipped.chain(replaced) {
-        fs::write(&path, damaged).unwrap();
-        let mut file = CatalogFile::new(directory.path());
-        let found = read_all_rows(&mut file).unwrap_or_default();
-        assert!(found.is_empty() || found == rows);
-        emptied_count += usize::from(found.is_empty());
-        file.failed_at = None;
-        CatalogTable(&mut file).raise_rows(rows.clone()).unwrap();
-        assert_eq!(read_all_rows(&mut file).as_ref(), Some(&rows));
+fn files_equal_a_catalog_in_memory_across_rewrites_and_restarts() {
+    let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+    let (mut files, mut expected) = (open_files(directory.path(), 700), MemoryCatalog::default());
+    let create_version = |index| {
+        let random = hash_index("version", index);
+        let seed = hash_index("", random as u32 % 12_000);
+        let mut row = create_row(seed >> (6 * (seed % 3)));
+        row.rank.1 = (random >> 32) as u64 % 300;
+        row
+    };
+    for batch in 0..100 {
+        let rows = Vec::from_iter((200 * batch..200 * (batch + 1)).map(create_version));
+        let row_count = CatalogTable(&mut expected).raise_rows(rows.clone());
+        assert_eq!(CatalogTable(&mut files).raise_rows(rows.clone()), row_count);
+        if batch % 15 == 14 {
+            files = open_files(directory.path(), 700);
+        }
+        for (index, [first, second]) in rows.array_windows().take(10).enumerate() {
+            let range = first.key_id.min(second.key_id)..=first.key_id.max(second.key_id);
+            let limit = index.pow(3) + 1;
+            assert_eq!(files.read_rows(range.clone(), limit), expected.read_rows(range, limit));
+            let parent = Prefix::from_key(&first.key_id, index as u8 % 4);
+            assert_eq!(files.get_summaries(parent), expected.get_summaries(parent));
+        }
     }
-    assert!(emptied_count > 10, "emptied_count {emptied_count}");
+    assert_eq!(files.read_rows(ALL_KEYS, usize::MAX), Some(expected.list_rows()));
+    assert!(fs::metadata(directory.path().join("catalog")).unwrap().len() < 100_000);
+}
+
+#[test]
+fn damaged_file_loses_only_its_own_rows_and_is_usable_again() {
+    let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+    let rows = create_rows(900);
+    drop(write_rows(directory.path(), &rows));
+    let paths = list_paths(directory.path());
+    let contents = Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
+    for (index, (path, content)) in paths.iter().zip(&contents).enumerate() {
+        let flipped = (0..content.len()).rev().step_by(397).map(|offset| {
+            let mut damaged = content.clone();
+            damaged[offset] ^= 0x55;
+            damaged
+        });
+        let other_file = contents[(index + 1) % 3].clone();
+        let replaced = [content[..2000].to_vec(), vec![0; content.len()], Vec::new(), other_file];
+        for damaged in flipped.chain(replaced) {
+            paths.iter().zip(&contents).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+            fs::write(path, damaged).unwrap();
+            let mut files = open_files(directory.path(), 100);
+            let found = (0..2).find_map(|_| files.read_rows(ALL_KEYS, usize::MAX)).unwrap();
+            assert!(found.len() > 400 && found.iter().all(|row| rows.binary_search(row).is_ok()));
+            let summaries = files.get_summaries(Prefix::default()).unwrap();
+            assert_eq!(summaries[0].row_count, found.len() as u64);
+            files.error = None;
+            assert_eq!(files.raise_rows(rows.clone()), Some(rows.len() - found.len()));
+            assert_eq!(files.read_rows(ALL_KEYS, usize::MAX).as_ref(), Some(&rows));
+        }
+    }
+}
+
+/// D2
+#[test]
+fn removed_files_are_written_again_with_all_rows() {
+    let (directory, rows) = (tempfile::tempdir().unwrap(), create_rows(900));
+    let mut files = write_rows(directory.path(), &rows);
+    for path in list_paths(directory.path()) {
+        fs::remove_file(&path).unwrap();
+        assert_eq!(files.find_changed_file(), Some(path));
+        files.restore_files();
+        assert_eq!(files.find_changed_file(), None);
+    }
+    assert_eq!(open_files(directory.path(), 100).read_rows(ALL_KEYS, usize::MAX), Some(rows));
+}
+
+#[test]
+fn failed_write_leaves_the_rows_readable() {
+    let (directory, rows) = (tempfile::tempdir().unwrap(), create_rows(901));
+    drop(write_rows(directory.path(), &rows[1..]));
+    let temporary_path = directory.path().join("catalog.tmp");
+    fs::create_dir(&temporary_path).unwrap();
+    let mut files = open_files(directory.path(), 100);
+    assert_eq!(files.raise_rows(rows.clone()), None);
+    assert_eq!(files.read_rows(ALL_KEYS, usize::MAX).unwrap(), rows[1..]);
+    fs::remove_dir(&temporary_path).unwrap();
+    files.sync_rows();
+    assert!(files.error.take().is_some());
+    assert_eq!(files.raise_rows(rows), Some(1));
+}
+
+/// C1
+#[test]
+fn rows_of_a_redb_file_are_imported() {
+    let (directory, rows) = (tempfile::tempdir().unwrap(), create_rows(5000));
+    let path = directory.path().join("catalog");
+    let database = redb::Database::create(&path).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let definition = redb::TableDefinition::<&[u8], &[u8]>::new("items");
+    let mut table = transaction.open_table(definition).unwrap();
+    for row in &rows {
+        let key = [&b"r"[..], &row.key_id.0].concat();
+        let mut value = encode_value(&(row.rank, row.namespace));
+        value.extend(hash_parts::<4>("keymend/7/catalog-item", &[&key, &value]));
+        table.insert(&key[..], &value[..]).unwrap();
+    }
+    table.insert(&b"s summary"[..], &b""[..]).unwrap();
+    drop(table);
+    transaction.commit().unwrap();
+    drop(database);
+    let content = fs::read(&path).unwrap();
+    for _ in 0..2 {
+        let found = open_files(directory.path(), 100).read_rows(ALL_KEYS, usize::MAX);
+        assert_eq!(found.as_ref(), Some(&rows));
+        assert!(!fs::read(&path).unwrap().starts_with(redb_import::REDB_MAGIC));
+    }
+    for length in [20, 5000] {
+        fs::write(&path, &content[..length]).unwrap();
+        assert!(open_files(directory.path(), 100).raise_rows(rows.clone()).is_some());
+    }
 }
 
 /// Prints the figures of `docs/catalog.md`.
@@ -54,39 +171,39 @@ fn damaged_file_yields_its_own_rows_or_none_and_is_usable_again() {
 #[ignore = "writes 10 million rows"]
 fn measure_ten_million_rows() {
     const ROW_COUNT: u128 = 10_000_000;
-    let directory = tempfile::tempdir().unwrap();
-    let (mut file, start) = (CatalogFile::new(directory.path()), Instant::now());
-    let sync_file = |file: &mut CatalogFile| {
-        file.access_database(|database| Ok(database.begin_write()?.commit()?)).unwrap()
+    let read_counter = |path, name: &str| {
+        let text = fs::read_to_string(path).unwrap();
+        text.lines().find(|line| line.starts_with(name)).unwrap().to_owned()
     };
+    let directory = tempfile::tempdir().unwrap();
+    let (mut files, start) = (open_files(directory.path(), MAX_RECENT_ROWS), Instant::now());
     for page in 0..ROW_COUNT / 500 {
         let seeds = (500 * page..500 * (page + 1)).map(|index| index * (u128::MAX / ROW_COUNT));
-        assert_eq!(CatalogTable(&mut file).raise_rows(seeds.map(create_row)), Some(500));
-        if page % 100 == 99 {
-            sync_file(&mut file);
-        }
+        assert_eq!(CatalogTable(&mut files).raise_rows(seeds.map(create_row)), Some(500));
     }
-    println!("copy: {:?}, {} bytes", start.elapsed(), fs::metadata(&file.path).unwrap().len());
+    let lengths =
+        list_paths(directory.path()).into_iter().map(|path| path.metadata().unwrap().len());
+    println!("copy: {:?}, {} bytes", start.elapsed(), lengths.sum::<u64>());
+    println!("{}", read_counter("/proc/self/io", "wchar"));
+    let (start, mut max_duration) = (Instant::now(), Duration::ZERO);
+    for batch in 0..1000 {
+        let batch_start = Instant::now();
+        let seeds = (200 * batch..200 * (batch + 1)).map(|index| hash_index("new", index));
+        assert_eq!(CatalogTable(&mut files).raise_rows(seeds.map(create_row)), Some(200));
+        files.sync_rows();
+        max_duration = max_duration.max(batch_start.elapsed());
+    }
+    println!("200 new rows and a sync: {:?}, at most {max_duration:?}", start.elapsed() / 1000);
+    println!("{}", read_counter("/proc/self/io", "wchar"));
+    drop(files);
     let start = Instant::now();
-    for batch in 0..20_u8 {
-        let seeds =
-            (0..100).map(|index| u128::from_be_bytes(hash_parts("new", &[&[batch, index]])));
-        assert_eq!(CatalogTable(&mut file).raise_rows(seeds.map(create_row)), Some(100));
-        sync_file(&mut file);
-    }
-    println!("100 new rows and a sync: {:?}", start.elapsed() / 20);
-    drop(file);
-    let (mut file, start) = (CatalogFile::new(directory.path()), Instant::now());
-    let (mut next, mut row_count) = (KeyId::MIN, 0);
-    file.access_database(|_| Ok(())).unwrap();
+    let mut files = open_files(directory.path(), MAX_RECENT_ROWS);
     println!("opening: {:?}", start.elapsed());
-    while let rows @ [_, .., last] =
-        &CatalogTable(&mut file).read_rows(next..=KeyId([0xff; 40]), 4097).unwrap()[..]
-    {
+    let (mut next, mut row_count) = (KeyId::MIN, 0);
+    while let rows @ [_, .., last] = &files.read_rows(next..=KeyId::MAX, 4097).unwrap()[..] {
         (next, row_count) = (last.key_id, row_count + rows.len() - 1);
     }
-    assert_eq!(row_count + 1, ROW_COUNT as usize + 2000);
+    assert_eq!(row_count + 1, ROW_COUNT as usize + 200_000);
     println!("opening and reading all rows: {:?}", start.elapsed());
-    let status = fs::read_to_string("/proc/self/status").unwrap();
-    println!("{}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap());
+    println!("{}", read_counter("/proc/self/status", "VmHWM"));
 }
