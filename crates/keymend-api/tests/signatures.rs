@@ -21,7 +21,7 @@ fn build_placement() -> Placement {
         let node_ids = cell_id * 12 - 11..=cell_id * 12;
         let members =
             node_ids.map(|id| Member { node_id: NodeId(id), zone: format!("z{}", id % 3) });
-        Cell { cell_id, members: members.collect() }
+        Cell { cell_id, members: members.collect(), weight: None }
     };
     Placement::new(Layout { number: 1, cells: vec![build_cell(1), build_cell(2)] })
         .expect("each cell has 3 zones of 4 nodes")

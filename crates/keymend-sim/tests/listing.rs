@@ -129,7 +129,7 @@ fn listing_spans_a_layout_change() {
         .clone();
     let added: Vec<_> = (0..6).map(|_| cluster.add_node()).collect();
     let members = added.iter().map(|node_id| cluster.create_member(*node_id)).collect();
-    layout.cells.push(keymend_protocol::cluster::Cell { cell_id: 99, members });
+    layout.cells.push(keymend_protocol::cluster::Cell { cell_id: 99, members, weight: None });
     layout.number += 1;
     cluster.publish_records(vec![Record::Layout(layout)]);
     let has_moved = |cluster: &Cluster| {
@@ -155,6 +155,29 @@ fn listing_spans_a_layout_change() {
     cluster.wait_until_ready();
     let (rest, _) = read_pages(&mut cluster, &cursor, 10).expect("the pages are complete");
     assert_eq!(rest, key_ids[10..]);
+}
+
+/// L4: a change of weights moves keys between two cells that both layouts have.
+#[test]
+fn listing_has_the_keys_that_new_weights_have_yet_to_move() {
+    let (mut cluster, key_ids) = start_cluster(12, 2, 40);
+    let state = cluster.get_cluster_state().clone();
+    let mut layout = state.get_newest_layout().expect("a layout exists").get_layout().clone();
+    (layout.number, layout.cells[0].weight) = (2, 100.try_into().ok());
+    cluster.publish_records(vec![state.propose_move_rate(0), Record::Layout(layout)]);
+    assert_eq!(cluster.get_cluster_state().get_min_versions().client.to_string(), "0.2.0-alpha.4");
+    let list_sorted_keys = |cluster: &mut Cluster| {
+        cluster.run_for(Duration::from_secs(10));
+        BTreeSet::from_iter(list_keys(cluster, 25).expect("the pages are complete"))
+    };
+    let expected = BTreeSet::from_iter(key_ids.iter().copied());
+    assert_eq!(list_sorted_keys(&mut cluster), expected);
+    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(50)]);
+    assert_eq!(list_sorted_keys(&mut cluster), expected);
+    for key_id in key_ids {
+        let is_stored = |holder| cluster.get_stored_entry(holder, key_id).is_some();
+        assert!(cluster.get_holders(key_id).into_iter().all(is_stored), "key_id {key_id}");
+    }
 }
 
 /// V2
@@ -321,7 +344,7 @@ fn page_that_spans_a_retirement_omits_no_key() {
     let (mut cluster, key_ids) = start_cluster(5, 1, 2);
     let added: Vec<_> = (0..5).map(|_| cluster.add_node()).collect();
     let members = added.iter().map(|node_id| cluster.create_member(*node_id)).collect();
-    let cells = vec![keymend_protocol::cluster::Cell { cell_id: 99, members }];
+    let cells = vec![keymend_protocol::cluster::Cell { cell_id: 99, members, weight: None }];
     let layout = keymend_protocol::cluster::Layout { number: 2, cells };
     let is_moving = std::rc::Rc::new(std::cell::Cell::new(false));
     let may_move = is_moving.clone();

@@ -162,17 +162,18 @@ impl Filter {
 
     /// Returns the cells of all active layouts that can contain a matching key (L4).
     ///
-    /// Under rendezvous hashing, no key changes between two cells that are both in both layouts.
+    /// Under rendezvous hashing, no key changes between two cells that both layouts have with the same weights.
     pub fn find_source_cells<'a>(&self, cluster: &'a ClusterState) -> Vec<&'a Cell> {
-        let contains = |placement: &Placement, cell_id| {
-            placement.get_layout().cells.iter().any(|cell| cell.cell_id == cell_id)
+        let contains = |placement: &Placement, cell: &Cell| {
+            let mut cells = placement.get_layout().cells.iter();
+            cells.any(|other| (other.cell_id, other.weight) == (cell.cell_id, cell.weight))
         };
-        let cell_id = self.get_cell_id();
+        let listed = &self.placement.get_layout().cells[self.cursor.cell_offset];
         let mut cells = Vec::new();
         for placement in cluster.get_active_layouts() {
-            let is_kept = contains(placement, cell_id);
+            let is_kept = contains(placement, listed);
             cells.extend(placement.get_layout().cells.iter().filter(|cell| {
-                cell.cell_id == cell_id || !is_kept || !contains(&self.placement, cell.cell_id)
+                cell.cell_id == listed.cell_id || !is_kept || !contains(&self.placement, cell)
             }));
         }
         cells

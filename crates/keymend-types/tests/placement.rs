@@ -12,6 +12,7 @@ fn create_placement(cell_count: u32, cell_size: u32, zone_count: u32) -> Placeme
     let create_cell = |cell_id| Cell {
         cell_id,
         members: (0..cell_size).map(|offset| create_member(cell_id * 100 + offset)).collect(),
+        weight: None,
     };
     Placement::new(Layout { number: 1, cells: (0..cell_count).map(create_cell).collect() })
         .expect("the layout is valid")
@@ -73,4 +74,31 @@ fn knows_which_nodes_can_hold_a_key_together() {
     assert!(!can_place(&[3, 1, 4]));
     assert!(!can_place(&[3, 6, 9, 1, 4, 7]));
     assert!(!can_place(&[3, 1, 4, 101]));
+}
+
+fn set_weights(placement: &Placement, weights: &[u32]) -> Placement {
+    let mut layout = placement.get_layout().clone();
+    for (cell, weight) in layout.cells.iter_mut().zip(weights) {
+        cell.weight = (*weight).try_into().ok();
+    }
+    Placement::new(layout).unwrap()
+}
+
+#[test]
+fn cells_get_keys_by_their_weights() {
+    let placement = set_weights(&create_placement(3, 5, 5), &[0, 250, 2750]);
+    let mut counts = [0_u32; 3];
+    list_seeds(40_000).for_each(|seed| counts[placement.select_cell(seed).cell_id as usize] += 1);
+    let mut pairs = counts.iter().zip([10_000, 2500, 27_500]);
+    assert!(pairs.all(|(count, expected)| count.abs_diff(expected) < 300), "{counts:?}");
+}
+
+#[test]
+fn weight_of_an_added_cell_moves_no_key_between_the_others() {
+    let before = create_placement(4, 5, 5);
+    let after = set_weights(&create_placement(5, 5, 5), &[0, 0, 0, 0, 300]);
+    assert_ne!(after.get_id(), create_placement(5, 5, 5).get_id());
+    for seed in list_seeds(20_000) {
+        assert!([4, before.select_cell(seed).cell_id].contains(&after.select_cell(seed).cell_id));
+    }
 }

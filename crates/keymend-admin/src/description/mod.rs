@@ -267,6 +267,14 @@ fn describe_layout(layout: &Layout, state: &ClusterState) -> Vec<String> {
         drained
             .map(|node_id| format!("  Node {node_id} leaves, and its keys move to other nodes.")),
     );
+    if layout.has_weights() {
+        let weights =
+            layout.cells.iter().map(|cell| format!("{}: {}", cell.cell_id, cell.get_weight()));
+        let weights = Vec::from_iter(weights).join(", ");
+        lines.push(format!(
+            "  The cells get keys by the weights {weights}. SDKs before 0.2.0-alpha.4 stop."
+        ));
+    }
     if let (Some(previous), Ok(next)) = (previous, Placement::new(layout.clone())) {
         lines.push(format!(
             "  About {:.1}% of the keys move.",

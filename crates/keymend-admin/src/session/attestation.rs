@@ -52,7 +52,7 @@ mod tests {
         let create_cell = |cell_id: u32| {
             let members = (9 * cell_id + 1..=9 * cell_id + 9)
                 .map(|id| Member { node_id: NodeId(id), zone: (id % 3).to_string() });
-            Cell { cell_id, members: members.collect() }
+            Cell { cell_id, members: members.collect(), weight: None }
         };
         let layout = Record::Layout(Layout { number: 1, cells: [0, 1].map(create_cell).into() });
         let [layout, disabling, move_rate] = [

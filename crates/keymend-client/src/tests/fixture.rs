@@ -64,7 +64,10 @@ pub(super) fn build_layout(number: u32) -> Record {
 pub(super) fn build_layout_without(number: u32, drained: &[NodeId]) -> Record {
     let node_ids = (1..=NODE_COUNT).map(NodeId).filter(|node_id| !drained.contains(node_id));
     let members = node_ids.map(|node_id| Member { node_id, zone: get_zone(node_id) });
-    Record::Layout(Layout { number, cells: vec![Cell { cell_id: 1, members: members.collect() }] })
+    Record::Layout(Layout {
+        number,
+        cells: vec![Cell { cell_id: 1, members: members.collect(), weight: None }],
+    })
 }
 
 /// Node `n` listens at `addresses[n - 1]`.

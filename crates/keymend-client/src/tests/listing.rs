@@ -168,6 +168,7 @@ async fn listing_leaves_a_cell_of_entry_nodes_that_is_down() {
     let cells = [(1, 1..=6), (2, 7..=NODE_COUNT)].map(|(cell_id, node_ids)| Cell {
         cell_id,
         members: node_ids.map(NodeId).map(build_member).collect(),
+        weight: None,
     });
     let layout = Record::Layout(Layout { number: 2, cells: cells.into() });
     let change = approve_records(cluster.get_state().get_cluster_id(), vec![layout]);

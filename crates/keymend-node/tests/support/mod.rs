@@ -102,7 +102,8 @@ impl TestCluster {
             directory: tempfile::tempdir().unwrap(),
         };
         let create_member = |id: u32| Member { node_id: NodeId(id), zone: id.to_string() };
-        let cells = vec![Cell { cell_id: 1, members: NODE_IDS.map(create_member).into() }];
+        let cells =
+            vec![Cell { cell_id: 1, members: NODE_IDS.map(create_member).into(), weight: None }];
         let grants = Permission::ALL.map(|permission| Grant { namespace: None, permission }).into();
         let public_key = cluster.client.get_public_key();
         cluster.apply_records(vec![

@@ -207,6 +207,7 @@ impl Cluster {
         let cells = (0..).zip(node_ids.chunks(cell_size)).map(|(cell_id, node_ids)| Cell {
             cell_id,
             members: node_ids.iter().map(|node_id| self.create_member(*node_id)).collect(),
+            weight: None,
         });
         records.push(Record::Layout(Layout { number: 1, cells: cells.collect() }));
         let grants = Permission::ALL.map(|permission| Grant { namespace: None, permission });

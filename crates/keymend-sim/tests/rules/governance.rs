@@ -193,7 +193,7 @@ fn erasure_waits_for_a_holder_in_another_cell() {
     let added = [(); 5].map(|()| cluster.add_node());
     cluster.crash_node(holders[0]);
     let members = added.iter().map(|node_id| cluster.create_member(*node_id)).collect();
-    let layout = Layout { number: 2, cells: vec![Cell { cell_id: 0, members }] };
+    let layout = Layout { number: 2, cells: vec![Cell { cell_id: 0, members, weight: None }] };
     cluster.publish_records(vec![Record::Layout(layout)]);
     cluster.run_for(30 * SECOND);
     let shares = list_all_shares(&cluster, key_id);
@@ -361,7 +361,7 @@ fn outdated_rotation_does_not_drop_a_layout_that_holds_keys() {
             if are_approvals_omitted { early_rotation } else { cluster.propose_rotation() };
         let holders = [old_holders[3], old_holders[4], added[0], added[1], added[2]];
         let members = holders.map(|node_id| cluster.create_member(node_id)).into();
-        let layout = Layout { number: 2, cells: vec![Cell { cell_id: 0, members }] };
+        let layout = Layout { number: 2, cells: vec![Cell { cell_id: 0, members, weight: None }] };
         cluster.publish_records(vec![Record::Layout(layout)]);
         cluster.run_for(30 * SECOND);
         let request = cluster.create_key_request(Scheme::Ed25519);
@@ -400,7 +400,7 @@ fn outdated_rotation_does_not_drop_a_layout_that_holds_keys() {
 
 fn move_all_keys(cluster: &mut Cluster, added: [NodeId; 5]) {
     let members = added.map(|node_id| cluster.create_member(node_id)).into();
-    let layout = Layout { number: 2, cells: vec![Cell { cell_id: 0, members }] };
+    let layout = Layout { number: 2, cells: vec![Cell { cell_id: 0, members, weight: None }] };
     cluster.publish_records(vec![Record::Layout(layout)]);
     cluster.run_for(30 * SECOND);
 }

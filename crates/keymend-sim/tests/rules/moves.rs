@@ -22,7 +22,7 @@ fn replace_all_holders(cluster: &mut Cluster) -> [NodeId; 5] {
     let members = added.iter().map(|node_id| cluster.create_member(*node_id)).collect();
     cluster.publish_records(vec![Record::Layout(Layout {
         number: 2,
-        cells: vec![Cell { cell_id: 0, members }],
+        cells: vec![Cell { cell_id: 0, members, weight: None }],
     })]);
     cluster.wait_until_ready();
     added

@@ -36,7 +36,7 @@ pub fn can_retire(cluster: &Cluster) -> bool {
 
 pub fn publish_layout(cluster: &mut Cluster, number: u32, node_ids: &[NodeId]) {
     let members = node_ids.iter().map(|node_id| cluster.create_member(*node_id)).collect();
-    let cells = vec![Cell { cell_id: 0, members }];
+    let cells = vec![Cell { cell_id: 0, members, weight: None }];
     cluster.publish_records(vec![Record::Layout(Layout { number, cells })]);
 }
 

@@ -21,6 +21,8 @@ const CARRIED_RESTRICTION_VERSION: &str = "0.2.0-alpha.3";
 const LOG_VERSION: &str = "0.2.0-alpha.4";
 /// The first release that knows annotations and the cancellation of imports.
 const ANNOTATION_VERSION: &str = "0.2.0-alpha.4";
+/// The first release that places keys by the weights of cells.
+const CELL_WEIGHT_VERSION: &str = "0.2.0-alpha.4";
 
 /// What every release from 0.2.0-alpha.1 on can read of every change. Earlier changes have none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +74,12 @@ impl Change {
         let parse_version = |text| Version::parse(text).expect("the constant is a version");
         let records = self.get_records();
         let node = records.iter().filter_map(Record::get_min_node_version).map(parse_version).max();
-        let client = parse_version(FIRST_HEADER_VERSION);
+        let has_weights =
+            |record: &Record| matches!(record, Record::Layout(layout) if layout.has_weights());
+        let client = parse_version(match records.iter().any(has_weights) {
+            true => CELL_WEIGHT_VERSION,
+            false => FIRST_HEADER_VERSION,
+        });
         MinVersions { node: node.unwrap_or_else(|| client.clone()), client }
     }
 }
@@ -85,6 +92,7 @@ impl Record {
             Self::Client(client) if client.expires_at_ms.is_some() => Some(POLICY_VERSION),
             Self::RetirementTarget(_) => Some(RETIREMENT_TARGET_VERSION),
             Self::CarriedRestriction(_) => Some(CARRIED_RESTRICTION_VERSION),
+            Self::Layout(layout) if layout.has_weights() => Some(CELL_WEIGHT_VERSION),
             Self::OverrideLock(_) => Some(LOG_VERSION),
             Self::Annotation(_) | Self::CancelImport(_) => Some(ANNOTATION_VERSION),
             Self::Import(_) | Self::RecoverySet(_) => Some(TRANSFER_VERSION),

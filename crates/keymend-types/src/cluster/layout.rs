@@ -1,6 +1,7 @@
 //! Layouts, and the placement of keys in them (L1).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
 
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use multiversion::multiversion;
@@ -15,6 +16,8 @@ use crate::{LayoutDigest, NodeId, Seed};
 pub const MAX_CELL_SIZE: usize = 64;
 /// The loss of one zone leaves 3 holders.
 pub const MAX_HOLDERS_PER_ZONE: usize = 2;
+/// The weight of a cell that states none.
+pub const DEFAULT_CELL_WEIGHT: u32 = 1000;
 
 /// The holders of a key in ascending order. The holder at offset `i` has share index `i + 1`.
 pub type Holders = [NodeId; HOLDER_COUNT];
@@ -29,7 +32,7 @@ pub fn has_quorum(holders: &Holders, is_counted: impl Fn(&NodeId) -> bool) -> bo
 pub struct Layout {
     /// Starts at 1 and increases with each change.
     pub number: u32,
-    /// Every cell receives the same fraction of the keys.
+    /// Each cell receives keys in proportion to its weight.
     pub cells: Vec<Cell>,
 }
 
@@ -40,6 +43,28 @@ pub struct Cell {
     pub cell_id: u32,
     /// The nodes.
     pub members: Vec<Member>,
+    /// Absent if it is [`DEFAULT_CELL_WEIGHT`], so that earlier releases can read such a layout.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weight: Option<NonZero<u32>>,
+}
+
+impl Cell {
+    /// Returns a cell with [`DEFAULT_CELL_WEIGHT`].
+    pub fn new(cell_id: u32, members: Vec<Member>) -> Self {
+        Self { cell_id, members, weight: None }
+    }
+
+    /// Returns the cell's part of the keys, relative to the other cells of its layout.
+    pub fn get_weight(&self) -> u32 {
+        self.weight.map_or(DEFAULT_CELL_WEIGHT, NonZero::get)
+    }
+}
+
+impl Layout {
+    /// Returns whether a cell states a weight.
+    pub fn has_weights(&self) -> bool {
+        self.cells.iter().any(|cell| cell.weight.is_some())
+    }
 }
 
 /// A node in a cell.
@@ -83,7 +108,7 @@ impl Placement {
         }
         let mut cell_ids = BTreeSet::new();
         let mut cell_offsets = BTreeMap::new();
-        for (offset, Cell { cell_id, members }) in layout.cells.iter().enumerate() {
+        for (offset, Cell { cell_id, members, .. }) in layout.cells.iter().enumerate() {
             if !cell_ids.insert(cell_id) {
                 return reject(format!("cell_id {cell_id} is repeated"));
             }
@@ -129,7 +154,7 @@ impl Placement {
         self.cell_offsets.get(&node_id).map(|offset| &self.layout.cells[*offset])
     }
 
-    /// Selects the cell of `seed` by rendezvous hashing.
+    /// Selects the cell of `seed` by weighted rendezvous hashing.
     pub fn select_cell(&self, seed: Seed) -> &Cell {
         &self.layout.cells[self.select_cell_offset(seed)]
     }
@@ -157,9 +182,23 @@ impl Placement {
 
     fn select_cell_offset(&self, seed: Seed) -> usize {
         let cells = &self.layout.cells;
-        (0..cells.len())
-            .max_by_key(|offset| compute_score(seed, 1 << 32 | u64::from(cells[*offset].cell_id)))
-            .expect("a validated layout has a cell")
+        let scores = (cells.iter().enumerate())
+            .map(|(offset, cell)| (compute_score(seed, 1 << 32 | u64::from(cell.cell_id)), offset));
+        // The distance never rises with the score, so equal weights select the highest score.
+        let selected = if self.layout.has_weights() {
+            let distances = scores.map(|(score, offset)| (compute_distance(score), score, offset));
+            let scale_distance = |distance: u64, other_offset: usize| {
+                u128::from(distance) * u128::from(cells[other_offset].get_weight())
+            };
+            let nearest = distances.min_by(|left, right| {
+                let order = scale_distance(left.0, right.2).cmp(&scale_distance(right.0, left.2));
+                order.then(right.1.cmp(&left.1))
+            });
+            nearest.map(|(.., offset)| offset)
+        } else {
+            scores.max().map(|(_, offset)| offset)
+        };
+        selected.expect("a validated layout has a cell")
     }
 }
 
@@ -206,6 +245,23 @@ fn compute_score(seed: Seed, subject: u64) -> u64 {
     mix_bits((seed >> 64) as u64 ^ mix_bits((seed as u64).wrapping_add(subject)))
 }
 
+/// Returns `-log2(score / 2^64)` with 24 fractional bits, in integers so that all hosts agree.
+///
+/// That is exponentially distributed, so the lowest `distance / weight` follows the weights.
+fn compute_distance(score: u64) -> u64 {
+    const FRACTION_BITS: u32 = 24;
+    let zero_count = (score | 1).leading_zeros();
+    let mut mantissa = ((score | 1) << zero_count) >> 32;
+    let mut distance = u64::from(zero_count + 1) << FRACTION_BITS;
+    for bit_index in (0..FRACTION_BITS).rev() {
+        let square = mantissa * mantissa;
+        let bit = square >> 63;
+        distance -= bit << bit_index;
+        mantissa = square >> (31 + bit);
+    }
+    distance
+}
+
 /// The output function of SplitMix64.
 fn mix_bits(mut value: u64) -> u64 {
     value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -223,10 +279,14 @@ fn compute_layout_id(layout: &Layout) -> LayoutId {
             bytes.extend(member.zone.as_bytes());
         }
     }
-    LayoutId {
-        number: layout.number,
-        digest: LayoutDigest(hash_parts("keymend/1/layout", &[&bytes])),
-    }
+    let digest = hash_parts("keymend/1/layout", &[&bytes]);
+    let weights =
+        Vec::from_iter(layout.cells.iter().flat_map(|cell| cell.get_weight().to_be_bytes()));
+    let digest = match layout.has_weights() {
+        true => hash_parts("keymend/7/weighted-layout", &[&digest, &weights]),
+        false => digest,
+    };
+    LayoutId { number: layout.number, digest: LayoutDigest(digest) }
 }
 
 #[cfg(test)]
@@ -234,6 +294,18 @@ mod tests {
     use std::cmp::Reverse;
 
     use super::*;
+
+    #[test]
+    fn distance_is_the_logarithm_and_never_rises_with_the_score() {
+        let mut scores = Vec::from_iter((0..100_000).map(|index| mix_bits(index) >> (index % 64)));
+        scores.extend((0..64).flat_map(|shift| [u64::MAX >> shift, 1 << shift]));
+        scores.sort_unstable();
+        assert!(scores.iter().map(|score| Reverse(compute_distance(*score))).is_sorted());
+        for score in scores {
+            let expected = (64.0 - ((score | 1) as f64).log2()) * f64::from(1 << 24);
+            assert!((compute_distance(score) as f64 - expected).abs() < 2.0, "score {score}");
+        }
+    }
 
     #[test]
     fn selection_equals_a_sort_by_score() {

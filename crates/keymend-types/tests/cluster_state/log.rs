@@ -14,7 +14,7 @@ fn select_voters(cell_count: u32, zone_sizes: &[u32]) -> (Voters, Layout) {
             zone_sizes.iter().enumerate().flat_map(|(zone, size)| (0..*size).map(move |_| zone));
         let members =
             zones.map(|zone| Member { node_id: node_ids.next().unwrap(), zone: zone.to_string() });
-        Cell { cell_id, members: members.collect() }
+        Cell { cell_id, members: members.collect(), weight: None }
     };
     let layout = Layout { number: 1, cells: (0..cell_count).map(&mut create_cell).collect() };
     (Voters::new(&Placement::new(layout.clone()).unwrap()), layout)

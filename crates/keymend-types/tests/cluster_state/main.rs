@@ -100,7 +100,10 @@ fn create_key_status(sequence: u64, status: KeyStatus) -> Record {
 
 fn create_layout(number: u32) -> Record {
     let members = (1..=5).map(|id| Member { node_id: NodeId(id), zone: (id % 3).to_string() });
-    Record::Layout(Layout { number, cells: vec![Cell { cell_id: 0, members: members.collect() }] })
+    Record::Layout(Layout {
+        number,
+        cells: vec![Cell { cell_id: 0, members: members.collect(), weight: None }],
+    })
 }
 
 /// Returns a rotation as release 0.1.0 builds it.
@@ -154,7 +157,10 @@ fn refuses_all_records_of_a_change_with_an_invalid_layout() {
     let mut state = create_state(0);
     let members =
         (1..=6).map(|id| Member { node_id: NodeId(id), zone: (id % 2).to_string() }).collect();
-    let layout = Record::Layout(Layout { number: 1, cells: vec![Cell { cell_id: 0, members }] });
+    let layout = Record::Layout(Layout {
+        number: 1,
+        cells: vec![Cell { cell_id: 0, members, weight: None }],
+    });
     let change = Change::Records {
         cluster_id: state.get_cluster_id(),
         records: vec![create_incarnation(1, 1), layout],

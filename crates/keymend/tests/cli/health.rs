@@ -97,8 +97,11 @@ async fn node_cannot_stop_while_the_keys_of_another_cell_lack_holders() {
     let state = cluster.get_cluster_state();
     let placement = state.get_newest_layout().unwrap();
     let members = placement.get_layout().cells[0].members.chunks(5);
-    let cells =
-        (1..).zip(members).map(|(cell_id, members)| Cell { cell_id, members: members.into() });
+    let cells = (1..).zip(members).map(|(cell_id, members)| Cell {
+        cell_id,
+        members: members.into(),
+        weight: None,
+    });
     let layout = Record::Layout(Layout { number: 2, cells: cells.collect() });
     let change = cluster.sign_records(vec![layout, Record::RetireLayout(placement.get_id())]).await;
     cluster.submit_change(change.unwrap()).await.unwrap();
