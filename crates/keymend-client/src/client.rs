@@ -93,7 +93,7 @@ impl Client {
     ///
     /// Panics outside a Tokio runtime.
     pub fn new(
-        state: ClusterState,
+        state: impl Into<Arc<ClusterState>>,
         signing_key: Option<SigningKey>,
         options: ClientOptions,
     ) -> Self {
@@ -102,11 +102,12 @@ impl Client {
 
     /// Like [`Self::new`], with another network, wall clock and random generator, for simulations.
     pub fn with_environment(
-        state: ClusterState,
+        state: impl Into<Arc<ClusterState>>,
         signing_key: Option<SigningKey>,
         options: ClientOptions,
         environment: Arc<dyn Environment>,
     ) -> Self {
+        let state = state.into();
         let cluster_id = state.get_cluster_id();
         Self::with_cluster(
             cluster_id,

@@ -53,7 +53,7 @@ pub(crate) struct View {
 
 impl View {
     fn new(
-        state: ClusterState,
+        state: Arc<ClusterState>,
         cluster: &Weak<Cluster>,
         environment: Arc<dyn Environment>,
         previous: Option<&Self>,
@@ -65,7 +65,7 @@ impl View {
         };
         let nodes = state.get_nodes().values().filter(|node| !node.removed);
         let endpoints = nodes.map(|node| get_endpoint(node.node_id)).collect();
-        Arc::new(Self { state: Arc::new(state), endpoints, environment })
+        Arc::new(Self { state, endpoints, environment })
     }
 
     /// Returns all endpoints in random order, those with a responsive connection first.
@@ -80,7 +80,7 @@ impl View {
 impl Cluster {
     /// Starts a task that merges nodes' state every `sync_interval` and after errors.
     pub(crate) fn new(
-        state: ClusterState,
+        state: Arc<ClusterState>,
         options: &ClientOptions,
         environment: Arc<dyn Environment>,
     ) -> Arc<Self> {
@@ -139,8 +139,12 @@ impl Cluster {
         let mut state = ClusterState::clone(&previous.state);
         let outcome = state.merge_history(changes, admission);
         if !outcome.accepted.is_empty() {
-            let view =
-                View::new(state, &Arc::downgrade(self), self.environment.clone(), Some(&previous));
+            let view = View::new(
+                state.into(),
+                &Arc::downgrade(self),
+                self.environment.clone(),
+                Some(&previous),
+            );
             *self.view.write() = view.clone();
             for endpoint in previous.endpoints.values() {
                 endpoint.revalidate_connection(&view.state);

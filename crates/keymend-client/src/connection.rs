@@ -113,20 +113,29 @@ impl HttpRequest {
 }
 
 impl Connection {
-    /// Connects to `address`, a `host:port`.
-    pub(crate) async fn open(cluster: &Cluster, address: &str) -> Result<Self> {
-        Self::run_handshakes(cluster, address)
+    /// Connects to `address`, a `host:port`. It calls `on_connect` after the TCP handshake.
+    pub(crate) async fn open(
+        cluster: &Cluster,
+        address: &str,
+        on_connect: impl FnOnce(),
+    ) -> Result<Self> {
+        Self::run_handshakes(cluster, address, on_connect)
             .await
             .map_err(|error| describe_failure(address, &error))
     }
 
-    async fn run_handshakes(cluster: &Cluster, address: &str) -> Result<Self, BoxError> {
+    async fn run_handshakes(
+        cluster: &Cluster,
+        address: &str,
+        on_connect: impl FnOnce(),
+    ) -> Result<Self, BoxError> {
         let connect = async |socket_address: SocketAddr| {
             let started = Instant::now();
             Ok((cluster.environment.connect_socket(socket_address).await?, started.elapsed()))
         };
         let (socket, round_trip) =
             connect_first(cluster.resolver.resolve_address(address).await?, connect).await?;
+        on_connect();
         let transfers = Arc::new(Mutex::new(Transfers::default()));
         let socket_transfers = transfers.clone();
         let socket = InspectReader::new(socket, move |_| {

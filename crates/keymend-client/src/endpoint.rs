@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::connection::{Connection, HttpRequest, HttpResponse, STALL_TIMEOUT};
+use crate::dial_gate::DialGate;
 use crate::environment::EnvironmentRng;
 use crate::{Error, Result};
 
@@ -59,6 +60,7 @@ pub(crate) struct Endpoint {
     environment: Arc<dyn Environment>,
     health: Mutex<Health>,
     probe_progress: Notify,
+    dial_gate: DialGate,
 }
 
 #[derive(Default)]
@@ -186,6 +188,7 @@ impl Endpoint {
             environment,
             health: Mutex::default(),
             probe_progress: Notify::new(),
+            dial_gate: DialGate::default(),
         }
     }
 
@@ -362,11 +365,19 @@ impl Endpoint {
     }
 
     async fn open_connection(&self) -> Result<Arc<Connection>> {
+        let dial = loop {
+            if let Some(dial) = self.dial_gate.start_dial().await {
+                break dial;
+            } else if let Some(connection) = self.health.lock().get_open_connection() {
+                return Ok(connection);
+            }
+        };
         let node_id = self.node_id;
         let cluster = self.cluster.upgrade().ok_or(Error::UnknownNode(node_id))?;
         let node = cluster.get_state().get_nodes().get(&node_id).cloned();
         let address = node.ok_or(Error::UnknownNode(node_id))?.api_address;
-        let connection = Arc::new(Connection::open(&cluster, &address).await?);
+        let on_connect = || dial.record_connected_socket();
+        let connection = Arc::new(Connection::open(&cluster, &address, on_connect).await?);
         if !self.is_approved(&connection, &cluster.get_state()) {
             // The cluster state authenticates itself, so even this server may supply it.
             cluster.request_sync();
@@ -386,6 +397,7 @@ impl Endpoint {
         health.record_answer(is_reconnection);
         health.record_response_time(connection.handshake_duration - connection.round_trip);
         self.probe_progress.notify_waiters();
+        dial.record_success();
         Ok(connection)
     }
 

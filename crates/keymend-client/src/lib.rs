@@ -31,6 +31,7 @@ mod connection;
 mod cosigning;
 mod creation;
 mod dealing_reports;
+mod dial_gate;
 mod dispatch;
 mod endpoint;
 mod environment;

@@ -164,7 +164,7 @@ impl Client {
     /// node printed (T1).
     pub async fn probe_address(&self, address: &str) -> Result<(PublicKey, NodeStatus)> {
         self.apply_timeout(async {
-            let connection = Connection::open(&self.shared.cluster, address).await?;
+            let connection = Connection::open(&self.shared.cluster, address, || ()).await?;
             let response = connection.send_request(HttpRequest::from_path("/v1/status")).await?;
             Ok((connection.public_key, decode_response(&response)?))
         })

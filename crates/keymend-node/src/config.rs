@@ -39,6 +39,10 @@ pub struct Config {
     pub api_listen: SocketAddr,
     /// Serves `/livez`, `/readyz` and `/metrics` over plain HTTP.
     pub metrics_listen: Option<SocketAddr>,
+    /// The most connections of `api_listen`, within the limit on file descriptors. The default is 8,192.
+    pub max_connections: Option<NonZeroUsize>,
+    /// The seconds after which an HTTP/1.1 connection without a request is closed. The default is 620.
+    pub idle_timeout_s: Option<NonZeroU32>,
     /// The most threads in each of the signing and background pools. Threads start on demand.
     pub worker_threads: Option<NonZeroUsize>,
     /// Serves the API on its own thread, which raises the capacity of a saturated event loop. It is off
@@ -193,6 +197,8 @@ impl Config {
             api_listen,
             metrics_listen: None,
             worker_threads: None,
+            max_connections: None,
+            idle_timeout_s: None,
             api_thread: false,
             arithmetic: Arithmetic::default(),
             ecdsa_mode: EcdsaMode::default(),

@@ -9,7 +9,7 @@ use crate::NodeError;
 
 /// How long the other side may take for a TLS handshake.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const BACKLOG: u32 = 1024;
+const BACKLOG: u32 = 4096;
 /// Keeps the accept loop from spinning while the process has no free file descriptor.
 const ERROR_DELAY: Duration = Duration::from_millis(50);
 

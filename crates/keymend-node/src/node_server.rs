@@ -16,7 +16,7 @@ use rand::rngs::SysRng;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::task::coop::unconstrained;
 use tokio::time::{sleep, timeout};
@@ -27,8 +27,11 @@ use crate::identity::open_directory;
 use crate::listener::bind_listener;
 use crate::metrics::Metrics;
 use crate::peer::{Connector, HandshakeThread};
-use crate::runtime_thread::{RuntimeThread, spawn_listener};
-use crate::server::{Drain, HttpServer, TimeBudget, create_acceptor, create_health_router};
+use crate::runtime_thread::RuntimeThread;
+use crate::server::{
+    ConnectionLimits, Drain, HttpServer, TimeBudget, TlsListener, create_acceptor,
+    create_health_router,
+};
 use crate::storage::{
     AuditWriter, CatalogThread, ClusterStore, MarkerFiles, StoreWriter, StoredData, load_entries,
 };
@@ -51,6 +54,7 @@ pub struct NodeServer {
     events: EventSender,
     handle: NodeHandle,
     acceptor: TlsAcceptor,
+    connection_limits: ConnectionLimits,
     metrics: Arc<Metrics>,
     anonymous_budget: Arc<TimeBudget>,
     pub(crate) drain: Arc<Drain>,
@@ -170,6 +174,7 @@ impl NodeServer {
             events,
             handle,
             acceptor,
+            connection_limits: ConnectionLimits::for_api(config),
             metrics,
             anonymous_budget,
             drain: Arc::default(),
@@ -199,30 +204,40 @@ impl NodeServer {
         let health_router =
             create_health_router(self.handle.clone(), self.metrics.clone(), self.drain.clone());
         let api_router = crate::http::create_router(self.handle).merge(health_router.clone());
-        let create_server = |router, acceptor| {
+        let create_server = |router, limits| {
             let (metrics, budget) = (self.metrics.clone(), self.anonymous_budget.clone());
-            HttpServer::new(router, acceptor, metrics, budget, self.drain.clone())
+            HttpServer::new(router, limits, metrics, budget, self.drain.clone())
         };
-        let api_server = create_server(api_router, Some(self.acceptor));
+        let limits = self.connection_limits;
+        let api_server = create_server(api_router, limits);
         let connections = Arc::new(GracefulShutdown::new());
         let runtime =
             self.api_thread.as_ref().map_or_else(Handle::current, |api| api.runtime.clone());
         let (mut api_task, server, shutdown) =
             (JoinSet::new(), api_server.clone(), connections.clone());
-        let accept_clients =
-            async move |listener| match server.accept_clients(listener, &shutdown).await {};
-        spawn_listener(&runtime, &mut api_task, self.api_listener, accept_clients)
-            .map_err(|cause| NodeError::System { operation: "accept clients", cause })?;
+        let mut api_listener =
+            TlsListener::start_thread(self.api_listener, self.acceptor, limits.handshake_count)
+                .map_err(|cause| NodeError::System { operation: "accept clients", cause })?;
+        let (stop_sender, stop_receiver) = oneshot::channel::<()>();
+        let accept_clients = async move {
+            tokio::select! {
+                never = server.accept_tls_clients(&mut api_listener, &shutdown) => match never {},
+                _ = stop_receiver => api_listener.close_socket().await,
+            }
+        };
+        api_task.spawn_on(accept_clients, &runtime);
         let serve_metrics = async {
             let Some(listener) = self.metrics_listener else { return pending().await };
-            create_server(health_router, None).accept_clients(listener, &connections).await
+            let server = create_server(health_router, limits.for_metrics());
+            server.accept_plain_clients(listener, &connections).await
         };
         let early_result = tokio::select! {
             () = stop_signal => None,
             result = driver_task.join_next() => result,
             never = serve_metrics => match never {},
         };
-        api_task.shutdown().await;
+        drop(stop_sender);
+        api_task.join_all().await;
         let connections = Arc::into_inner(connections).expect("the listener's task has ended");
 
         tracing::info!("node stopping");

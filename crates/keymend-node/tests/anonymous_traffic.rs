@@ -18,8 +18,14 @@ use tokio::time::timeout;
 const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 async fn start_cluster() -> (TestCluster, KeyId) {
+    start_limited_cluster(0).await
+}
+
+/// Node 1 gets `max_connections`, unless that is 0.
+async fn start_limited_cluster(max_connections: usize) -> (TestCluster, KeyId) {
     let mut cluster = TestCluster::new();
     cluster.configure_certificate(1);
+    cluster.configs.get_mut(&1).unwrap().max_connections = max_connections.try_into().ok();
     cluster.start_all().await;
     let key_id = cluster.create_keys(1).await[0];
     (cluster, key_id)
@@ -89,7 +95,7 @@ async fn new_connection_can_start_with_a_burst_or_a_large_batch() {
 async fn anonymous_connections_replace_only_each_other() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
-    let (cluster, key_id) = start_cluster().await;
+    let (cluster, key_id) = start_limited_cluster(2048).await;
     let forged = SignedBatch::new(&cluster, key_id, 1, 32).invalidate_signature();
     let idle_connection = ApiConnection::open(&cluster, 1).await;
     assert_signs(&cluster, &idle_connection, key_id).await;
@@ -114,4 +120,25 @@ async fn anonymous_connection_that_reads_no_responses_is_closed() {
     }
     wait_until("the first connection is closed", async || connections[0].0.is_closed()).await;
     assert_signs(&cluster, &ApiConnection::open(&cluster, 1).await, key_id).await;
+}
+
+#[tokio::test]
+async fn connection_beyond_the_limit_is_refused_at_once_and_gets_a_free_slot_later() {
+    let (cluster, key_id) = start_limited_cluster(1).await;
+    let batch = SignedBatch::new(&cluster, key_id, 1, 32);
+    let busy = ApiConnection::open(&cluster, 1).await;
+    assert_signs(&cluster, &busy, key_id).await;
+    let open_stream = busy.send_head(&batch).await;
+    assert_eq!(busy.get_status_code("/livez").await, 200);
+
+    let surplus = ApiConnection::open(&cluster, 1).await;
+    assert_eq!(surplus.get_status_code("/v1/status").await, 429);
+    assert_eq!(surplus.get_status_code("/livez").await, 200);
+    wait_until("the refused connection closes", async || surplus.is_closed()).await;
+    assert_eq!(open_stream.send_body(&batch).await, ["ok"]);
+
+    drop(busy);
+    let has_slot =
+        async || ApiConnection::open(&cluster, 1).await.get_status_code("/v1/status").await == 200;
+    wait_until("a new connection gets the slot", has_slot).await;
 }

@@ -10,6 +10,7 @@ use crate::api::{
     MAX_MESSAGE_BYTES, MAX_PAGE_SIZE, NodeState, Operation, Request, RequestError,
     derive_cosigned_message,
 };
+use crate::client_keys::ClientKeys;
 use crate::cluster::{ClientRecord, KeyStatus, Permission};
 use crate::key::{CertificateCheck, CertifiedRecord, KeyRecord, RecordError};
 use crate::policy::{check_key_policies, find_active_client};
@@ -17,7 +18,7 @@ use crate::signature_cache::{SignatureCache, SignedMessage};
 use crate::transfer::MAX_DEALER_COUNT;
 use crate::{AuditAccount, AuditEvent, ClusterId, Context, Namespace};
 
-/// Exceeds the incarnations of two cells and the active clients.
+/// Exceeds the incarnations of two cells.
 const MAX_PREPARED_KEYS: usize = 256;
 const MAX_DERIVATION_DEPTH: usize = 255;
 const MAX_IMPORT_PROOF_LENGTH: usize = 32;
@@ -25,9 +26,11 @@ const MAX_IMPORT_PROOF_LENGTH: usize = 32;
 /// Caches that speed up signature checks.
 #[derive(Default)]
 pub(crate) struct Verifiers {
+    /// The keys of incarnations.
     prepared_keys: BTreeMap<PublicKey, Arc<PreparedPublicKey>>,
     /// With it, a batch costs one verification per node, and a node's own endorsement none.
     pub(crate) signatures: Arc<SignatureCache>,
+    pub(crate) client_keys: Arc<ClientKeys>,
 }
 
 impl Verifiers {
@@ -48,9 +51,10 @@ impl Verifiers {
 #[must_use]
 pub(crate) struct SignatureCheck {
     cluster_id: ClusterId,
-    client: Arc<PreparedPublicKey>,
-    /// Only keys that a policy names are prepared, so that no client can fill the cache.
-    cosigners: Vec<Arc<PreparedPublicKey>>,
+    client: PublicKey,
+    /// Only keys that a policy names enter `client_keys`, so that no client can fill it.
+    cosigners: Vec<PublicKey>,
+    client_keys: Arc<ClientKeys>,
     signatures: Arc<SignatureCache>,
     is_verified: bool,
 }
@@ -69,17 +73,14 @@ impl SignatureCheck {
         }
         let message = request.get_signed_message(self.cluster_id);
         if !self.is_verified {
-            let (client, signature) =
-                (self.client.get_public_key(), request.authorization.signature);
-            let signed = SignedMessage(client, &message, signature);
-            self.verify_signer(request, "client", signed, Some(&self.client))?;
+            let signed = SignedMessage(self.client, &message, request.authorization.signature);
+            self.verify_signer(request, "client", signed)?;
         }
         if !request.cosignatures.is_empty() {
             let message = derive_cosigned_message(&message);
             for &Cosignature { cosigner, signature } in &request.cosignatures {
-                let prepared = self.cosigners.iter().find(|key| key.get_public_key() == cosigner);
                 let signed = SignedMessage(cosigner, &message, signature);
-                self.verify_signer(request, "co-signer", signed, prepared)?;
+                self.verify_signer(request, "co-signer", signed)?;
             }
         }
         Ok(())
@@ -90,12 +91,11 @@ impl SignatureCheck {
         request: &Request,
         role: &str,
         signed: SignedMessage,
-        prepared_key: Option<&Arc<PreparedPublicKey>>,
     ) -> Result<(), RequestError> {
         let SignedMessage(key, message, signature) = signed;
-        let verify = || match prepared_key {
-            Some(prepared_key) => prepared_key.verify_signature(message, &signature),
-            None => key.verify_signature(message, &signature),
+        let verify = || match key == self.client || self.cosigners.contains(&key) {
+            true => self.client_keys.verify_signature(&key, message, &signature),
+            false => key.verify_signature(message, &signature),
         };
         if self.signatures.check_signature(signed, !request.proof.is_empty(), verify) {
             return Ok(());
@@ -142,14 +142,11 @@ impl Context {
         }
         let key = &request.authorization.client;
         self.find_client(key)?;
-        let client = self.verifiers.prepare_key(key).ok_or_else(|| {
-            let message = format!("client {} is not an Ed25519 key", const_hex::encode(key.0));
-            RequestError::new(ErrorCode::Unauthenticated, message)
-        })?;
         Ok(SignatureCheck {
             cluster_id: self.cluster.get_cluster_id(),
-            client,
+            client: *key,
             cosigners: Vec::new(),
+            client_keys: self.verifiers.client_keys.clone(),
             signatures: self.verifiers.signatures.clone(),
             is_verified: false,
         })
@@ -217,7 +214,7 @@ impl Context {
             for Cosignature { cosigner, .. } in &request.cosignatures {
                 let mut policies = self.cluster.list_key_policies(arguments.key_id, namespace);
                 if policies.any(|policy| policy.cosigners.get_keys().contains(cosigner)) {
-                    check.cosigners.extend(self.verifiers.prepare_key(cosigner));
+                    check.cosigners.push(*cosigner);
                 }
             }
         }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use keymend_crypto::identity::{PreparedPublicKey, PublicKey};
+use keymend_crypto::identity::PublicKey;
 
 use crate::api::{Authorization, ErrorCode, MAX_EXPIRY_MS, Request, RequestError};
+use crate::client_keys::ClientKeys;
 use crate::cluster::ClusterState;
 use crate::policy::find_active_client;
 use crate::signature_cache::{SignatureCache, SignedMessage};
@@ -16,9 +17,9 @@ use crate::{ClusterId, Context};
 #[derive(Debug)]
 pub struct ClientVerifier {
     cluster_id: ClusterId,
-    /// Each client's expiry. Its key is prepared after its first valid signature, so forged requests
-    /// allocate nothing.
-    keys: BTreeMap<PublicKey, (u64, OnceLock<PreparedPublicKey>)>,
+    /// Each client's expiry.
+    keys: BTreeMap<PublicKey, u64>,
+    pub(crate) client_keys: Arc<ClientKeys>,
     pub(crate) signatures: Arc<SignatureCache>,
 }
 
@@ -47,15 +48,15 @@ impl Deref for ClientRequest {
 impl ClientVerifier {
     /// Accepts the signatures of `clients` for `cluster_id`.
     pub fn new(cluster_id: ClusterId, clients: impl IntoIterator<Item = PublicKey>) -> Self {
-        let keys = clients.into_iter().map(|key| (key, (u64::MAX, OnceLock::new()))).collect();
-        Self { cluster_id, keys, signatures: Arc::default() }
+        let keys = clients.into_iter().map(|key| (key, u64::MAX)).collect();
+        Self { cluster_id, keys, client_keys: Arc::default(), signatures: Arc::default() }
     }
 
     /// Accepts the signatures of the clients that have a permission in `state` and are not frozen.
     pub fn from_state(state: &ClusterState) -> Self {
         let clients =
             state.get_clients().iter().filter(|(key, _)| find_active_client(state, key, 0).is_ok());
-        let keys = clients.map(|(key, client)| (*key, (client.get_expiry_ms(), OnceLock::new())));
+        let keys = clients.map(|(key, client)| (*key, client.get_expiry_ms()));
         Self { keys: keys.collect(), ..Self::new(state.get_cluster_id(), []) }
     }
 
@@ -96,20 +97,11 @@ impl ClientVerifier {
         let (Authorization { client, expires_at_ms, signature }, message) = signed;
         let is_current =
             expires_at_ms.checked_sub(unix_ms).is_some_and(|left_ms| left_ms <= MAX_EXPIRY_MS);
-        let entry =
-            self.keys.get(client).filter(|(expiry_ms, _)| is_current && unix_ms < *expiry_ms);
-        let Some((_, prepared_key)) = entry else { return false };
-        self.signatures.check_signature(
-            SignedMessage(*client, message, *signature),
-            is_shared,
-            || {
-                if let Some(key) = prepared_key.get() {
-                    return key.verify_signature(message, signature);
-                }
-                client.verify_signature(message, signature)?;
-                PreparedPublicKey::new(client).map(|key| drop(prepared_key.set(key)))
-            },
-        )
+        let signed = SignedMessage(*client, message, *signature);
+        let verify = || self.client_keys.verify_signature(client, message, signature);
+        is_current
+            && self.keys.get(client).is_some_and(|expiry_ms| unix_ms < *expiry_ms)
+            && self.signatures.check_signature(signed, is_shared, verify)
     }
 }
 
@@ -149,8 +141,8 @@ mod tests {
         let verifier = ClientVerifier::new(cluster_id, [client.get_public_key()]);
         let (valid, other_client) =
             (sign_requests(&client, cluster_id, 10), SigningKey::from_seed(&[4; 32]));
-        // The second pass uses the prepared key.
-        for _ in 0..2 {
+        // The later passes use the key's table.
+        for _ in 0..10 {
             for index in 0..valid.len() {
                 let mut changed = valid.clone();
                 changed[index].item.operation = Operation::RefreshKey(KeyId([3; 40]));

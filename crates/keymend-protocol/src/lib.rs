@@ -11,6 +11,7 @@ mod audit_witness;
 mod authorize;
 mod backlog;
 pub mod catalog;
+mod client_keys;
 mod client_verifier;
 mod conclusion;
 mod context;

@@ -772,6 +772,7 @@ impl Node {
     pub fn create_client_verifier(&self) -> crate::ClientVerifier {
         let mut verifier = crate::ClientVerifier::from_state(&self.context.cluster);
         verifier.signatures = self.context.verifiers.signatures.clone();
+        verifier.client_keys = self.context.verifiers.client_keys.clone();
         verifier
     }
 

@@ -81,7 +81,7 @@ fn set_weights(placement: &Placement, weights: &[u32]) -> Placement {
     for (cell, weight) in layout.cells.iter_mut().zip(weights) {
         cell.weight = (*weight).try_into().ok();
     }
-    Placement::new(layout).unwrap()
+    Placement::new(layout).expect("the layout is valid")
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The credentials and SDK instances of a load.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
@@ -41,9 +42,9 @@ impl Clients {
             let count = client_counts.entry(stream.client.clone()).or_default();
             *count = stream.client_count.unwrap_or(1).max(*count);
         }
-        let mut groups = BTreeMap::new();
+        let (mut groups, mut enrolled) = (BTreeMap::new(), Vec::new());
         for (name, count) in client_counts {
-            let mut clients = Vec::from_iter(name.is_none().then(|| default.clone()));
+            let clients = Vec::from_iter(name.is_none().then(|| default.clone()));
             let credentials: Vec<_> = (clients.len()..count)
                 .map(|index| derive_credential(default_key, name.as_deref(), index))
                 .collect::<Result<_>>()?;
@@ -55,10 +56,19 @@ impl Clients {
                 }
             }
             let runtime = ClientRuntime(name.as_ref().map(|_| build_runtime("load")).transpose()?);
-            let state = (*default.get_cluster_state()).clone();
+            enrolled.push((name, clients, credentials, unaware_nodes, runtime));
+        }
+        // An instance with an earlier state would download the later enrollments during the load.
+        if enrolled.iter().any(|(_, _, credentials, ..)| !credentials.is_empty()) {
+            default.sync_cluster_state().await?;
+        }
+        for (name, mut clients, credentials, mut unaware_nodes, runtime) in enrolled {
             let keys = credentials.into_iter().map(|(_, key)| key).collect();
-            let (unreachable, connected) =
-                runtime.get_handle().spawn(connect_clients(state, keys)).await?;
+            let mut streams = scenario.streams.iter();
+            let is_deferred =
+                streams.any(|stream| stream.client == name && stream.connects_at_start);
+            let connection = connect_clients(default.get_cluster_state(), keys, is_deferred);
+            let (unreachable, connected) = runtime.get_handle().spawn(connection).await?;
             unaware_nodes.retain(|(node, _)| !unreachable.contains(node));
             ensure!(
                 unaware_nodes.is_empty(),
@@ -102,10 +112,17 @@ fn propose_enrollments(state: &ClusterState, credentials: &[(String, SigningKey)
 }
 
 /// Returns the nodes that any instance cannot reach, and a client for each of `keys`.
-async fn connect_clients(state: ClusterState, keys: Vec<SigningKey>) -> (Vec<NodeId>, Vec<Client>) {
+/// If `is_deferred`, each has an instance of its own, which has yet to connect.
+async fn connect_clients(
+    state: Arc<ClusterState>,
+    keys: Vec<SigningKey>,
+    is_deferred: bool,
+) -> (Vec<NodeId>, Vec<Client>) {
     let (mut unreachable, mut clients) = (Vec::new(), Vec::<Client>::new());
     for (index, key) in keys.into_iter().enumerate() {
-        if index < MAX_INSTANCE_COUNT {
+        if is_deferred {
+            clients.push(Client::new(state.clone(), Some(key), get_client_options()));
+        } else if index < MAX_INSTANCE_COUNT {
             let client = Client::new(state.clone(), Some(key), get_client_options());
             unreachable.extend(client.connect_all().await);
             clients.push(client);

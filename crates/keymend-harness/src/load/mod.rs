@@ -118,6 +118,13 @@ impl Load {
             let (clients, runtime) = self.clients.select_clients(&source.stream);
             let Stream { operation, start_s, best_effort: is_best_effort, .. } = source.stream;
             let window = Duration::from_secs_f64(start_s)..Duration::from_secs_f64(source.end_s);
+            for client in clients.iter().filter(|_| source.stream.connects_at_start) {
+                let (client, start) = (client.clone(), clock.start + window.start);
+                runtime.spawn(async move {
+                    tokio::time::sleep_until(start.into()).await;
+                    client.connect_all().await
+                });
+            }
             let (rate, seed) = (source.get_max_rate(), source.seed);
             // A separate generator keeps the requests of a seed the same for every `client_count`.
             let mut client_rng = Xoshiro256PlusPlus::seed_from_u64(!seed);

@@ -324,6 +324,7 @@ impl Generator {
             end_rate: None,
             client: None,
             client_count: None,
+            connects_at_start: false,
             best_effort: false,
             derivation: false,
             message_bytes: *[[32, 1200], [0, 64], [32, 32], [1000, 65_536]]

@@ -109,6 +109,9 @@ pub struct Stream {
     pub client: Option<String>,
     /// Each request uses a random one of this many credentials. The default is 1.
     pub client_count: Option<usize>,
+    /// Whether each credential has an SDK instance of its own, which dials all nodes at `start_s`.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub connects_at_start: bool,
     /// Whether the requests may fail or be late.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub best_effort: bool,

@@ -61,6 +61,10 @@ fn validate_stream(scenario: &Scenario, nodes: &BTreeSet<NodeId>, stream: &Strea
     check_range("end_rate", stream.end_rate.unwrap_or(0.0), 0.0, 1e7)?;
     check_range("zipf_exponent", stream.zipf_exponent.unwrap_or(1.0), 0.0, 100.0)?;
     check_range("batch_size", stream.batch_size, 1, MAX_BATCH_SIZE)?;
+    ensure!(
+        !stream.connects_at_start || stream.client.is_some(),
+        "connects_at_start needs a client name"
+    );
     check_range("client_count", stream.client_count.unwrap_or(1), 1, MAX_CLIENT_COUNT)?;
     check_range("message_bytes[1]", stream.message_bytes[1], 0, MAX_MESSAGE_BYTES)?;
     check_range("message_bytes[0]", stream.message_bytes[0], 0, stream.message_bytes[1])?;

@@ -6,7 +6,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// The limits that can stop a node: (resource, systemd setting, minimum; `None` for unlimited).
 const REQUIRED_LIMITS: [(Resource, &str, Option<u64>); 6] = [
-    // Two listeners with 2,048 connections each, 384 unauthenticated peers, links and files.
+    // 4,096 clients and their handshakes, 384 unauthenticated peers, links and files.
     (Resource::Nofile, "LimitNOFILE", Some(8192)),
     // The worker pools and the name lookups.
     (Resource::Nproc, "LimitNPROC", Some(256)),

@@ -222,6 +222,11 @@ impl Caller {
         Ok(Body::new(ChargedBody::new(bytes, reservation)))
     }
 
+    /// Returns whether the listener has no slot for the request's connection.
+    pub(super) fn is_surplus(&self) -> bool {
+        self.connection.is_surplus.load(Relaxed)
+    }
+
     fn is_anonymous(&self) -> bool {
         self.is_anonymous.load(Relaxed)
     }

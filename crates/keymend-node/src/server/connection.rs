@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ pub(super) struct Connection {
     /// The same for a later response.
     pub client_eviction: Arc<EvictionTarget>,
     pub opened_at: Instant,
+    /// Whether the listener has no slot for it, so that its requests are refused.
+    pub is_surplus: AtomicBool,
     pub usage: Mutex<Usage>,
 }
 
@@ -63,6 +66,7 @@ impl Connection {
             eviction: Arc::default(),
             client_eviction: Arc::default(),
             opened_at: now,
+            is_surplus: false.into(),
             usage: Mutex::new(Usage {
                 is_authenticated: false,
                 open_request_count: 0,
@@ -95,7 +99,7 @@ impl Connection {
         let (mut usage, mut earned_count) = (self.usage.lock(), CREDITS_PER_VERIFICATION);
         if !std::mem::replace(&mut usage.is_authenticated, true) {
             self.budget.refund_time(usage.charged_time);
-            self.source.0.refund_time(usage.charged_time);
+            self.source.time.refund_time(usage.charged_time);
             earned_count = MAX_CREDIT_COUNT;
         }
         let credit_count = self.credits.available_permits();
@@ -123,17 +127,18 @@ impl Connection {
 
     fn charge_time(&self, cpu_time: Duration) {
         self.budget.charge_time(cpu_time);
-        self.source.0.charge_time(cpu_time);
+        self.source.time.charge_time(cpu_time);
         self.usage.lock().charged_time += cpu_time;
     }
 
     async fn acquire_turn(&self) -> Turn<'_> {
-        [self.source.0.acquire_turn().await, self.budget.acquire_turn().await]
+        [self.source.time.acquire_turn().await, self.budget.acquire_turn().await]
     }
 
     /// Runs `transport`. While the connection has no credit, each poll needs a turn and is charged.
     pub async fn throttle_transport<T>(&self, transport: impl Future<Output = T>) -> T {
         let mut transport = pin!(self.charge_polls(transport, || !self.has_credit()));
+        let mut admission = Some(self.source.admission_queue.lock().await);
         loop {
             if !self.has_credit() {
                 tokio::select! {
@@ -141,6 +146,7 @@ impl Connection {
                     () = self.verification.notified() => {}
                 }
             }
+            drop(admission.take());
             // Polls once, and returns `None` at the next wake-up.
             let mut has_polled = false;
             let poll_once = poll_fn(|context| match std::mem::replace(&mut has_polled, true) {

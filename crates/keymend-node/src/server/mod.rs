@@ -4,7 +4,9 @@ mod caller;
 mod charged_body;
 mod connection;
 mod drain;
+mod handshakes;
 mod health;
+mod limits;
 mod memory;
 mod slots;
 mod time_budget;
@@ -31,10 +33,9 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use keymend_api::WARM_UP_HEADER;
 use keymend_protocol::api::{ErrorCode, RequestError};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectWriter;
 use tower_service::Service;
 
@@ -42,42 +43,52 @@ pub(crate) use self::caller::Caller;
 use self::caller::Resources;
 use self::connection::Connection;
 pub(crate) use self::drain::Drain;
+pub(crate) use self::handshakes::TlsListener;
 pub(crate) use self::health::create_health_router;
+pub(crate) use self::limits::ConnectionLimits;
 pub(crate) use self::memory::Reservation;
 pub(crate) use self::slots::ConnectionSlots;
-use self::time_budget::SlicedReader;
+use self::time_budget::SlicedSocket;
 pub(crate) use self::time_budget::TimeBudget;
 pub use self::tls::check_certificate;
 pub(crate) use self::tls::create_acceptor;
 use crate::http::HttpError;
-use crate::listener::{HANDSHAKE_TIMEOUT, accept_connection};
+use crate::listener::accept_connection;
 use crate::metrics::Metrics;
 
-/// Further connections replace anonymous or idle ones, or else wait in the listen backlog.
-const MAX_CONNECTION_COUNT: usize = 2048;
+/// The connections beyond the limit that are told so at once.
+const MAX_SURPLUS_COUNT: usize = 256;
+/// Such a connection is closed after this long, so that its client competes for a slot again.
+const SURPLUS_DURATION: Duration = Duration::from_secs(2);
 const ACCEPTS_PER_TURN: usize = 16;
 const MAX_STREAM_COUNT: usize = 4096;
 /// Covers reading the body and executing the request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long an HTTP/1.1 connection may wait for a request head, and the period of HTTP/2 pings.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const PING_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_HEADER_BYTES: usize = 16 * 1024;
 const HTTP2_WINDOW_BYTES: u32 = 4 << 20;
 
-/// Completes if a connection has had no request after [`IDLE_TIMEOUT`]. hyper has no timeout for the
+/// Completes if a connection has had no request after `idle_timeout`. hyper has no timeout for the
 /// preface of HTTP/2.
-async fn wait_until_unused(has_request: Arc<AtomicBool>) {
-    sleep(IDLE_TIMEOUT).await;
+async fn wait_until_unused(has_request: Arc<AtomicBool>, idle_timeout: Duration) {
+    sleep(idle_timeout).await;
     if has_request.load(Relaxed) {
         std::future::pending().await
     }
 }
 
+/// A connection that has finished its handshakes.
+struct Accepted<S> {
+    stream: S,
+    address: SocketAddr,
+    is_http2: bool,
+    watcher: Watcher,
+}
+
 /// Serves one router on one listening socket.
 pub(crate) struct HttpServer {
     router: Router,
-    /// `None` serves plain HTTP.
-    acceptor: Option<TlsAcceptor>,
+    limits: ConnectionLimits,
     builder: auto::Builder<TokioExecutor>,
     resources: Arc<Resources>,
     anonymous_budget: Arc<TimeBudget>,
@@ -88,7 +99,7 @@ pub(crate) struct HttpServer {
 impl HttpServer {
     pub fn new(
         router: Router,
-        acceptor: Option<TlsAcceptor>,
+        limits: ConnectionLimits,
         metrics: Arc<Metrics>,
         anonymous_budget: Arc<TimeBudget>,
         drain: Arc<Drain>,
@@ -97,12 +108,12 @@ impl HttpServer {
         builder
             .http1()
             .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_TIMEOUT)
+            .header_read_timeout(limits.idle_timeout)
             .max_buf_size(4 * MAX_HEADER_BYTES);
         builder
             .http2()
             .timer(TokioTimer::new())
-            .keep_alive_interval(IDLE_TIMEOUT)
+            .keep_alive_interval(PING_INTERVAL)
             .max_header_list_size(MAX_HEADER_BYTES as u32)
             .max_concurrent_streams(MAX_STREAM_COUNT as u32)
             // A client resets the stream of each hedge that loses, also many at once after a pause.
@@ -114,7 +125,7 @@ impl HttpServer {
             .auto_date_header(false);
         Arc::new(Self {
             router,
-            acceptor,
+            limits,
             builder,
             resources: Resources::new(),
             drain,
@@ -130,68 +141,93 @@ impl HttpServer {
         }
     }
 
-    /// Accepts connections until it is dropped. They last until `shutdown` ends them.
-    pub async fn accept_clients(
+    /// Serves the connections of `listener` until it is dropped. They last until `shutdown` ends them.
+    pub async fn accept_tls_clients(
+        self: Arc<Self>,
+        listener: &mut TlsListener,
+        shutdown: &GracefulShutdown,
+    ) -> Infallible {
+        let mut slots = self.create_slots();
+        self.throttle_listener(async {
+            loop {
+                for _ in 0..ACCEPTS_PER_TURN {
+                    let (stream, address) = listener.accept_stream().await;
+                    let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+                    let accepted =
+                        Accepted { stream, address, is_http2, watcher: shutdown.watcher() };
+                    self.admit_connection(&mut slots, accepted).await;
+                }
+                yield_now().await;
+            }
+        })
+        .await
+    }
+
+    /// Like [`Self::accept_tls_clients`], for plain HTTP/1.1.
+    pub async fn accept_plain_clients(
         self: Arc<Self>,
         listener: TcpListener,
         shutdown: &GracefulShutdown,
     ) -> Infallible {
-        let mut slots = ConnectionSlots::new(MAX_CONNECTION_COUNT, self.anonymous_budget.clone());
-        let accept_all = async {
+        let mut slots = self.create_slots();
+        self.throttle_listener(async {
             loop {
                 for _ in 0..ACCEPTS_PER_TURN {
                     let (socket, address) = accept_connection(&listener).await;
-                    let serve_connection = |connection| {
-                        Arc::clone(&self).serve_connection(
-                            (socket, shutdown.watcher()),
-                            address,
-                            connection,
-                        )
-                    };
-                    slots.spawn_connection(address.ip(), serve_connection).await;
+                    let (stream, watcher) = (SlicedSocket::wrap_socket(socket), shutdown.watcher());
+                    let accepted = Accepted { stream, address, is_http2: false, watcher };
+                    self.admit_connection(&mut slots, accepted).await;
                 }
                 yield_now().await;
             }
-        };
-        // The listener takes its turns like a source of its own.
+        })
+        .await
+    }
+
+    /// Returns the regular slots, and those of the connections that are refused.
+    fn create_slots(&self) -> [ConnectionSlots; 2] {
+        [self.limits.connection_count, MAX_SURPLUS_COUNT]
+            .map(|capacity| ConnectionSlots::new(capacity, self.anonymous_budget.clone()))
+    }
+
+    /// The listener takes its turns like a source of its own.
+    async fn throttle_listener<T>(&self, accept_all: impl Future<Output = T>) -> T {
         let source = Connection::new(self.anonymous_budget.clone(), Arc::default());
         source.throttle_transport(accept_all).await
     }
 
+    async fn admit_connection(
+        self: &Arc<Self>,
+        [slots, surplus_slots]: &mut [ConnectionSlots; 2],
+        accepted: Accepted<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
+    ) {
+        let is_surplus = !slots.release_slot();
+        if is_surplus {
+            surplus_slots.force_release().await;
+        }
+        let slots = if is_surplus { surplus_slots } else { slots };
+        slots.spawn_connection(accepted.address.ip(), |connection| {
+            connection.is_surplus.store(is_surplus, Relaxed);
+            // A closed connection's handle keeps the task's memory, but not that of a box.
+            Box::pin(Arc::clone(self).serve_connection(accepted, connection))
+        });
+    }
+
     async fn serve_connection(
         self: Arc<Self>,
-        socket: (TcpStream, Watcher),
-        address: SocketAddr,
+        accepted: Accepted<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
         connection: Arc<Connection>,
     ) {
-        let transport = pin!(
-            connection.throttle_transport(Box::pin(self.serve_socket(socket, connection.clone())))
-        );
+        let Accepted { stream, address, is_http2, watcher } = accepted;
+        let transport = Box::pin(self.serve_stream(is_http2, stream, watcher, connection.clone()));
         let result = tokio::select! {
-            result = transport => result,
+            result = connection.throttle_transport(transport) => result,
             () = connection.wait_for_eviction() => Err("the client does not read its responses".into()),
+            () = sleep(SURPLUS_DURATION), if connection.is_surplus.load(Relaxed) => Ok(()),
         };
         if let Err(error) = result {
             tracing::debug!(%address, %error, "HTTP connection failed");
         }
-    }
-
-    async fn serve_socket(
-        self: Arc<Self>,
-        (socket, watcher): (TcpStream, Watcher),
-        connection: Arc<Connection>,
-    ) -> Result<(), axum::BoxError> {
-        // A full send buffer of several MiB would hide a slow reader's progress for seconds.
-        #[cfg(target_os = "linux")]
-        drop(socket2::SockRef::from(&socket).set_tcp_notsent_lowat(64 * 1024));
-        let (reader, writer) = socket.into_split();
-        let socket = tokio::io::join(SlicedReader(reader), writer);
-        let Some(acceptor) = &self.acceptor else {
-            return self.serve_stream(false, socket, watcher, connection).await;
-        };
-        let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
-        let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        self.serve_stream(is_http2, stream, watcher, connection).await
     }
 
     /// Choosing the version with `is_http2` spares hyper its detection, which has no timeout.
@@ -207,7 +243,7 @@ impl HttpServer {
         let stream = InspectWriter::new(stream, record_progress);
         let (builder, stream) = (self.builder.clone(), TokioIo::new(stream));
         let has_request = Arc::new(AtomicBool::new(false));
-        let expiry = wait_until_unused(has_request.clone());
+        let expiry = wait_until_unused(has_request.clone(), self.limits.idle_timeout);
         let handle_request = move |request| {
             has_request.store(true, Relaxed);
             let caller = Caller::new(self.resources.clone(), connection.clone(), &request);
@@ -254,7 +290,7 @@ impl HttpServer {
         });
         let is_draining = self.drain.has_started();
         // A request that meets the closing of an idle HTTP/1.1 connection would fail.
-        if is_draining && is_http1 {
+        if is_http1 && (is_draining || caller.is_surplus()) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         if is_draining
@@ -280,6 +316,10 @@ impl HttpServer {
         // A refusal would cost as much as this answer, and would restart a working node.
         let Ok(response) = if is_liveness_probe {
             call_router(Body::empty()).await
+        } else if caller.is_surplus() {
+            let count = self.limits.connection_count;
+            let message = format!("the node has its limit of {count} busy connections");
+            return Err(RequestError::new(ErrorCode::Overloaded, message));
         } else {
             let body = caller.read_body(body).await?;
             caller.run_handler(|| call_router(body)).await
@@ -295,13 +335,19 @@ mod tests {
 
     use super::*;
 
+    const LIMITS: ConnectionLimits = ConnectionLimits {
+        connection_count: 1,
+        handshake_count: 1,
+        idle_timeout: Duration::from_secs(60),
+    };
+
     /// S6: the responses share 160 KB/s, so each one advances less often than the connection.
     #[tokio::test(start_paused = true)]
     async fn full_response_pool_keeps_a_connection_that_reads_slowly() {
         let budget = Arc::new(TimeBudget::new());
         let router = Router::new().fallback(async || vec![0u8; 1 << 20]);
         let metrics = Arc::new(Metrics::new());
-        let server = HttpServer::new(router, None, metrics, budget.clone(), Arc::default());
+        let server = HttpServer::new(router, LIMITS, metrics, budget.clone(), Arc::default());
         let (connection, shutdown) =
             (Connection::new(budget, Arc::default()), GracefulShutdown::new());
         connection.record_verification();
@@ -336,7 +382,7 @@ mod tests {
         let budget = Arc::new(TimeBudget::new());
         let router = Router::new().fallback(async || vec![0u8; 16 << 20]);
         let metrics = Arc::new(Metrics::new());
-        let server = HttpServer::new(router, None, metrics, budget.clone(), Arc::default());
+        let server = HttpServer::new(router, LIMITS, metrics, budget.clone(), Arc::default());
         let (connection, shutdown) =
             (Connection::new(budget, Arc::default()), GracefulShutdown::new());
         connection.record_verification();
@@ -345,7 +391,8 @@ mod tests {
         client.set_recv_buffer_size(64 << 10).unwrap();
         let mut client = client.connect(listener.local_addr().unwrap()).await.unwrap();
         let socket = listener.accept().await.unwrap().0;
-        tokio::spawn(server.serve_socket((socket, shutdown.watcher()), connection.clone()));
+        let stream = SlicedSocket::wrap_socket(socket);
+        tokio::spawn(server.serve_stream(false, stream, shutdown.watcher(), connection.clone()));
         client.write_all(b"GET / HTTP/1.1\r\nHost: node\r\n\r\n").await.unwrap();
         let progressed_at = &connection.client_eviction.progressed_at;
         for _ in 0..16 {
@@ -365,7 +412,7 @@ mod tests {
         let budget = Arc::new(TimeBudget::new());
         let server = HttpServer::new(
             Router::new(),
-            None,
+            LIMITS,
             Arc::new(Metrics::new()),
             budget.clone(),
             Arc::default(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::{AbortHandle, yield_now};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::connection::Connection;
 use super::time_budget::{SourceBudget, TimeBudget};
@@ -17,7 +17,8 @@ const MIN_IDLE_DURATION: Duration = Duration::from_secs(6);
 const MIN_ANONYMOUS_AGE: Duration = Duration::from_secs(1);
 /// Anonymous connections can take one in this many slots from idle authenticated ones.
 const ANONYMOUS_SLOT_DIVISOR: usize = 8;
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The closed connections are removed whenever the list has doubled, but not below this length.
+const MIN_CLEANUP_COUNT: usize = 64;
 
 /// The tasks of a listener's connections.
 pub(crate) struct ConnectionSlots {
@@ -26,63 +27,84 @@ pub(crate) struct ConnectionSlots {
     sources: HashMap<IpAddr, Arc<SourceBudget>>,
     /// Oldest first.
     connections: Vec<(Arc<Connection>, AbortHandle)>,
+    /// The length of `connections` at which the closed ones are removed again.
+    cleanup_count: usize,
 }
 
 impl ConnectionSlots {
     pub fn new(capacity: usize, budget: Arc<TimeBudget>) -> Self {
-        Self { capacity, budget, sources: HashMap::new(), connections: Vec::new() }
+        Self {
+            capacity,
+            budget,
+            sources: HashMap::new(),
+            connections: Vec::new(),
+            cleanup_count: 0,
+        }
     }
 
-    /// Waits for a slot, and runs `serve_connection` in it.
-    pub(super) async fn spawn_connection<F: Future<Output = ()> + Send + 'static>(
+    /// Returns whether a slot is free. It closes an anonymous or idle connection for that.
+    pub(super) fn release_slot(&mut self) -> bool {
+        self.has_free_slot()
+            || self
+                .find_replaceable()
+                .map(|index| self.connections.remove(index).1.abort())
+                .is_some()
+    }
+
+    /// Frees a slot. If none is, it closes the oldest connection of the address that has the most,
+    /// so one address cannot delay the listener.
+    pub(super) async fn force_release(&mut self) {
+        if self.has_free_slot() {
+            return;
+        }
+        let connections = self.connections.iter().enumerate().rev();
+        let busiest =
+            connections.max_by_key(|(_, (connection, _))| Arc::strong_count(&connection.source));
+        if let Some((index, _)) = busiest {
+            self.connections.remove(index).1.abort();
+            // The aborted task counts for its address until it is dropped.
+            yield_now().await;
+        }
+    }
+
+    /// Runs `serve_connection` in the slot that the caller has released.
+    pub(super) fn spawn_connection<F: Future<Output = ()> + Send + 'static>(
         &mut self,
         address: IpAddr,
         serve_connection: impl FnOnce(Arc<Connection>) -> F,
     ) {
-        while self.connections.len() >= self.capacity && !self.release_slot() {
-            sleep(POLL_INTERVAL).await;
-        }
-        let source = Arc::clone(self.sources.entry(address).or_default());
+        let create_source = || self.budget.create_source_budget().into();
+        let source = Arc::clone(self.sources.entry(address).or_insert_with(create_source));
         let connection = Connection::new(Arc::clone(&self.budget), source);
         let task = tokio::spawn(serve_connection(Arc::clone(&connection)));
         self.connections.push((connection, task.abort_handle()));
     }
 
-    /// Runs `task` within the time budget. Without a free slot, it replaces the oldest task of the
-    /// address that has the most, so one address cannot delay the listener.
+    /// Runs `task` within the time budget, after [`Self::force_release`].
     pub async fn spawn_anonymous_task(
         &mut self,
         address: IpAddr,
         task: impl Future<Output = ()> + Send + 'static,
     ) {
-        self.remove_closed_connections();
-        let connections = self.connections.iter().enumerate().rev();
-        if self.connections.len() >= self.capacity
-            && let Some((index, _)) =
-                connections.max_by_key(|(_, (connection, _))| Arc::strong_count(&connection.source))
-        {
-            self.connections.remove(index).1.abort();
-            // The aborted task counts for its address until it is dropped.
-            yield_now().await;
-        }
+        self.force_release().await;
+        // A closed connection's handle keeps the task's memory, but not that of a box.
+        let task = Box::pin(task);
         let run_task =
             |connection: Arc<Connection>| async move { connection.throttle_transport(task).await };
-        self.spawn_connection(address, run_task).await;
+        self.spawn_connection(address, run_task);
+    }
+
+    fn has_free_slot(&mut self) -> bool {
+        if self.connections.len() >= self.cleanup_count.min(self.capacity) {
+            self.remove_closed_connections();
+            self.cleanup_count = MIN_CLEANUP_COUNT.max(2 * self.connections.len());
+        }
+        self.connections.len() < self.capacity
     }
 
     fn remove_closed_connections(&mut self) {
         self.connections.retain(|(_, task)| !task.is_finished());
         self.sources.retain(|_, source| Arc::strong_count(source) > 1);
-    }
-
-    /// Removes the closed connections, or else closes one.
-    fn release_slot(&mut self) -> bool {
-        self.remove_closed_connections();
-        self.connections.len() < self.capacity
-            || self
-                .find_replaceable()
-                .map(|index| self.connections.remove(index).1.abort())
-                .is_some()
     }
 
     /// Returns the index of the oldest anonymous connection, or else of the longest idle one.
@@ -109,11 +131,13 @@ mod tests {
     use std::net::Ipv4Addr;
 
     use tokio::sync::oneshot;
-    use tokio::time::timeout;
+    use tokio::time::{sleep, timeout};
 
     use super::*;
 
-    /// Returns a sender that is closed once the connection is.
+    const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+    /// Waits for a slot. Returns a sender that is closed once the connection is.
     async fn open_connection(
         slots: &mut ConnectionSlots,
         is_authenticated: bool,
@@ -125,7 +149,10 @@ mod tests {
             connection.usage.lock().open_request_count = is_busy.into();
             let _ = receiver.await;
         };
-        slots.spawn_connection(Ipv4Addr::LOCALHOST.into(), serve_connection).await;
+        while !slots.release_slot() {
+            sleep(POLL_INTERVAL).await;
+        }
+        slots.spawn_connection(Ipv4Addr::LOCALHOST.into(), serve_connection);
         sleep(POLL_INTERVAL).await;
         sender
     }

@@ -1,14 +1,15 @@
 //! Limits the event loop's time for traffic without a verified credential (S6).
 
 use std::cell::Cell;
-use std::io;
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::io::{AsyncRead, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::sync::{Mutex as FifoMutex, MutexGuard};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
@@ -23,23 +24,28 @@ const BURST_WINDOW: Duration = Duration::from_secs(1);
 const SLICE_DURATION: Duration = Duration::from_micros(500);
 
 thread_local! {
-    /// When a [`SlicedReader`] stops reading.
+    /// When a [`SlicedSocket`] stops reading.
     static SLICE_END: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 /// A token bucket of CPU time, with a FIFO queue.
 pub(crate) struct TimeBudget {
     divisor: u32,
+    source_divisor: u32,
     queue: FifoMutex<()>,
     usage: Mutex<Usage>,
 }
 
 /// The budget of one IP address.
-pub(super) struct SourceBudget(pub TimeBudget);
+pub(super) struct SourceBudget {
+    pub time: TimeBudget,
+    /// Lets only one new connection wait for a turn, so that those of a burst finish one by one.
+    pub admission_queue: FifoMutex<()>,
+}
 
 impl Default for SourceBudget {
     fn default() -> Self {
-        Self(TimeBudget::with_divisor(SOURCE_TIME_DIVISOR))
+        TimeBudget::new().create_source_budget()
     }
 }
 
@@ -52,12 +58,18 @@ struct Usage {
 
 impl TimeBudget {
     pub fn new() -> Self {
-        Self::with_divisor(TIME_DIVISOR)
+        Self::with_divisors((TIME_DIVISOR, SOURCE_TIME_DIVISOR))
     }
 
-    fn with_divisor(divisor: u32) -> Self {
+    /// All work gets one part in `divisor` of the time, and an IP address one in `source_divisor`.
+    pub(super) fn with_divisors((divisor, source_divisor): (u32, u32)) -> Self {
         let usage = Usage { available_at: get_window_start(), slice_time: Duration::ZERO };
-        Self { divisor, queue: FifoMutex::new(()), usage: Mutex::new(usage) }
+        Self { divisor, source_divisor, queue: FifoMutex::new(()), usage: Mutex::new(usage) }
+    }
+
+    pub(super) fn create_source_budget(&self) -> SourceBudget {
+        let time = Self::with_divisors((self.source_divisor, self.source_divisor));
+        SourceBudget { time, admission_queue: FifoMutex::new(()) }
     }
 
     /// Waits until the budget has time left. Later callers wait until the result is dropped.
@@ -107,9 +119,48 @@ fn get_window_start() -> Instant {
 
 /// Suspends its task when the slice of [`TimeBudget::measure_work`] has ended. Otherwise one poll
 /// of a connection would decode everything that its socket has buffered.
-pub(super) struct SlicedReader<R>(pub R);
+pub(super) struct SlicedSocket(pub TcpStream);
 
-impl<R: AsyncRead + Unpin> AsyncRead for SlicedReader<R> {
+impl SlicedSocket {
+    pub fn wrap_socket(socket: TcpStream) -> Self {
+        // A full send buffer of several MiB would hide a slow reader's progress for seconds.
+        #[cfg(target_os = "linux")]
+        drop(socket2::SockRef::from(&socket).set_tcp_notsent_lowat(64 * 1024));
+        Self(socket)
+    }
+}
+
+impl AsyncWrite for SlicedSocket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.0.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
+
+impl AsyncRead for SlicedSocket {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

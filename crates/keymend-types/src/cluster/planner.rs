@@ -71,7 +71,7 @@ fn get_capacity(members: &[Member]) -> usize {
 fn build_cells(first_id: u32, members: Vec<Member>) -> Vec<Cell> {
     let cell_count = match members.len() {
         0 => 0,
-        ..=MAX_CELL_SIZE => 1,
+        1..=MAX_CELL_SIZE => 1,
         node_count => node_count.div_ceil(PREFERRED_CELL_SIZE),
     };
     let cells = (first_id..).map(|cell_id| Cell::new(cell_id, Vec::new()));
