@@ -43,6 +43,19 @@ pub enum Refusal {
     )]
     OldNodes { min_version: Version, node_ids: Vec<NodeId> },
     #[error(
+        "the change needs keymend {min_version} on every node, which would end the rollback to \
+         {cluster_version}; run `keymend cluster finalize-upgrade` first"
+    )]
+    UnfinalizedUpgrade { min_version: Version, cluster_version: Version },
+    #[error("the cluster version is already {version}")]
+    FinalizedUpgrade { version: Version },
+    #[error(
+        "nodes {} have not reported their release, and an earlier one would stop serving; start, \
+         replace or remove them",
+        format_list(node_ids)
+    )]
+    UnknownReleases { node_ids: Vec<NodeId> },
+    #[error(
         "the proposal and the cluster file disagree on the history of {subject}; {UPDATE_HINT}. \
          If that does not help, propose the change again"
     )]

@@ -7,8 +7,9 @@ use keymend_protocol::api::{
     AttemptHint, ErrorCode, KeyPresence, NodeStatus, Request, RequestError, Response,
 };
 use keymend_protocol::cluster::{
-    CheckedRequest, ClusterState, MergeOutcome, OperatorChain, SignedChange, VoteResponse,
+    CheckedRequest, ClusterState, MergeOutcome, SignedChange, VoteResponse,
 };
+use keymend_protocol::link::{CheckedPage, FinishedMerge, MergeStep, PageChecker};
 use keymend_protocol::{ClientRequest, ClientVerifier, ClusterId, KeyId};
 use tokio::sync::{oneshot, watch};
 
@@ -18,10 +19,7 @@ use crate::server::Reservation;
 /// The result of each request of a batch, in order.
 pub(crate) type BatchResults = Vec<Result<Response, RequestError>>;
 /// Receives the outcome of a merge once it is durable.
-pub(crate) type MergeReply = oneshot::Sender<Result<MergeOutcome, RequestError>>;
-
-/// The node's cluster state, and the operator chain under which an upload continues.
-pub(crate) type UploadSnapshot = (Arc<ClusterState>, OperatorChain);
+pub(crate) type MergeReply = oneshot::Sender<Result<MergeStep, RequestError>>;
 
 /// A cheaply cloneable reference to a running node.
 ///
@@ -48,12 +46,13 @@ pub(crate) enum Command {
     GetKeyPresence(KeyId, oneshot::Sender<KeyPresence>),
     GetClusterSnapshot(oneshot::Sender<Arc<ClusterState>>),
     GetOmittedChanges(oneshot::Sender<Vec<SignedChange>>),
-    GetUploadSnapshot(Option<u64>, oneshot::Sender<Result<UploadSnapshot, RequestError>>),
-    StageChanges(
+    GetUploadChecker(Option<u64>, oneshot::Sender<Result<Box<PageChecker>, RequestError>>),
+    StagePage(
         Option<u64>,
-        Vec<SignedChange>,
+        Box<CheckedPage>,
         oneshot::Sender<Result<(u64, MergeOutcome), RequestError>>,
     ),
+    FinishMerge(Box<FinishedMerge>, MergeReply),
     SubmitChanges(Vec<SignedChange>, MergeReply),
     SubmitStagedChanges(u64, MergeReply),
     ForceChanges(Vec<SignedChange>, MergeReply),
@@ -145,20 +144,38 @@ impl NodeHandle {
     }
 
     /// Returns what another thread needs to verify the next page of an upload.
-    pub(crate) async fn get_upload_snapshot(
+    pub(crate) async fn get_upload_checker(
         &self,
         upload_id: Option<u64>,
-    ) -> Result<UploadSnapshot, RequestError> {
-        self.call_node(|reply| Command::GetUploadSnapshot(upload_id, reply)).await?
+    ) -> Result<Box<PageChecker>, RequestError> {
+        self.call_node(|reply| Command::GetUploadChecker(upload_id, reply)).await?
     }
 
-    /// Verifies and keeps one page of an upload, and returns the `upload_id` of the next.
-    pub(crate) async fn stage_changes(
+    /// Keeps one page of an upload, and returns the `upload_id` of the next.
+    pub(crate) async fn stage_page(
         &self,
         upload_id: Option<u64>,
-        changes: Vec<SignedChange>,
+        page: CheckedPage,
     ) -> Result<(u64, MergeOutcome), RequestError> {
-        self.call_node(|reply| Command::StageChanges(upload_id, changes, reply)).await?
+        self.call_node(|reply| Command::StagePage(upload_id, page.into(), reply)).await?
+    }
+
+    /// Sends the command that starts a merge, and runs the jobs that the node returns.
+    async fn run_merge(
+        &self,
+        create_command: impl FnOnce(MergeReply) -> Command,
+    ) -> Result<MergeOutcome, RequestError> {
+        let mut step = self.call_node(create_command).await??;
+        loop {
+            let job = match step {
+                MergeStep::Done(report) => return Ok(report.outcome),
+                MergeStep::Run(job) => tokio::task::spawn_blocking(|| job.run_merge()),
+            };
+            let merge = job
+                .await
+                .map_err(|error| RequestError::new(ErrorCode::Unavailable, error.to_string()))?;
+            step = self.call_node(|reply| Command::FinishMerge(merge, reply)).await??;
+        }
     }
 
     /// Like [`Self::submit_changes`], for all pages of an upload.
@@ -166,7 +183,7 @@ impl NodeHandle {
         &self,
         upload_id: u64,
     ) -> Result<MergeOutcome, RequestError> {
-        self.call_node(|reply| Command::SubmitStagedChanges(upload_id, reply)).await?
+        self.run_merge(|reply| Command::SubmitStagedChanges(upload_id, reply)).await
     }
 
     /// Merges `changes` into the cluster state, and returns once that state is durable.
@@ -174,7 +191,7 @@ impl NodeHandle {
         &self,
         changes: Vec<SignedChange>,
     ) -> Result<MergeOutcome, RequestError> {
-        self.call_node(|reply| Command::SubmitChanges(changes, reply)).await?
+        self.run_merge(|reply| Command::SubmitChanges(changes, reply)).await
     }
 
     /// Like [`Self::submit_changes`], for changes that the node's cluster file contains (T12).
@@ -182,7 +199,7 @@ impl NodeHandle {
         &self,
         changes: Vec<SignedChange>,
     ) -> Result<MergeOutcome, RequestError> {
-        self.call_node(|reply| Command::ForceChanges(changes, reply)).await?
+        self.run_merge(|reply| Command::ForceChanges(changes, reply)).await
     }
 
     /// Returns the state and the Unix time with which another thread checks a request for a vote.

@@ -7,16 +7,16 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use keymend_api::{ClusterFile, describe_program, quote_value};
+use keymend_api::{describe_program, quote_value};
 use keymend_crypto::identity::{PublicKey, SigningKey};
 use keymend_protocol::NodeId;
-use keymend_protocol::cluster::ClusterState;
 use keymend_store::{DataDirectory, SealingKey, StoreError};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use rustix::process::{Pid, Signal, kill_process};
 use zeroize::Zeroizing;
 
+use crate::storage::StartFile;
 use crate::{Arithmetic, Config, NodeError, SealingKeySource};
 
 /// Exceeds the 90 s for which `systemd-ask-password` waits.
@@ -28,7 +28,7 @@ const KEY_COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
 pub fn initialize_node(config: &Config) -> Result<PublicKey, NodeError> {
     let (cluster, sealing_key) = load_inputs(config)?;
     let (path, node_id) = (&config.data_directory, config.node_id.0);
-    let cluster_id = cluster.get_cluster_id().0;
+    let cluster_id = cluster.verify_changes()?.get_cluster_id().0;
     let directory = match DataDirectory::open(path, cluster_id, node_id, &sealing_key) {
         Err(StoreError::NotInitialized { .. }) => {
             let key = SigningKey::generate(&mut UnwrapErr(SysRng));
@@ -46,31 +46,27 @@ pub fn initialize_node_with_derived_id(config: &Config) -> Result<(NodeId, Publi
     let (cluster, sealing_key) = load_inputs(config)?;
     let key = SigningKey::generate(&mut UnwrapErr(SysRng));
     let node_id = NodeId::derive_from_key(&key.get_public_key());
-    let (path, cluster_id) = (&config.data_directory, cluster.get_cluster_id().0);
+    let (path, cluster_id) = (&config.data_directory, cluster.verify_changes()?.get_cluster_id().0);
     DataDirectory::initialize(path, cluster_id, node_id.0, &sealing_key, key.expose_seed())?;
     Ok((node_id, key.get_public_key()))
 }
 
-/// Opens the initialized data directory, and returns it with the state in the cluster file.
-pub(crate) fn open_directory(config: &Config) -> Result<(DataDirectory, ClusterState), NodeError> {
+/// Opens the initialized data directory, and returns it with the cluster file.
+pub(crate) fn open_directory(config: &Config) -> Result<(DataDirectory, StartFile), NodeError> {
     let (cluster, sealing_key) = load_inputs(config)?;
     let (cluster_id, node_id) = (cluster.get_cluster_id().0, config.node_id.0);
     Ok((DataDirectory::open(&config.data_directory, cluster_id, node_id, &sealing_key)?, cluster))
 }
 
 /// Also selects the arithmetic, because every use of a data directory starts here.
-fn load_inputs(config: &Config) -> Result<(ClusterState, SealingKey), NodeError> {
+fn load_inputs(config: &Config) -> Result<(StartFile, SealingKey), NodeError> {
     if keymend_crypto::USES_STAND_IN_ARITHMETIC {
         return Err(NodeError::StandInArithmetic);
     }
     if config.arithmetic == Arithmetic::Library {
         keymend_crypto::select_library_arithmetic();
     }
-    let path = &config.cluster_file;
-    let cluster = ClusterFile::load_state(path).map_err(|error| {
-        NodeError::from_file("cluster_file", path, error.source().unwrap_or(&error))
-    })?;
-    Ok((cluster, config.load_sealing_key()?))
+    Ok((StartFile::load(&config.cluster_file)?, config.load_sealing_key()?))
 }
 
 impl Config {

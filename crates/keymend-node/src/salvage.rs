@@ -72,7 +72,7 @@ pub fn salvage_shares(
     let (mut store, entries) = load_entries(&directory, config.get_worker_thread_count())?;
     // The node's start stores the changes of the cluster file, because it also logs them.
     let cluster = ClusterStore::read_state(&directory, file_state)?.1;
-    directory.raise_format()?;
+    directory.raise_format(keymend_store::BASE_DIRECTORY_FORMAT)?;
     let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
 
     let mut entries: BTreeMap<_, _> = entries.into_iter().collect();

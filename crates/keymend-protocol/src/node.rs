@@ -15,8 +15,7 @@ use crate::api::{
 use crate::audit_witness::{self, AuditWitness};
 use crate::catalog::{self, Catalog};
 use crate::cluster::{
-    CheckedRequest, ClusterState, MergeOutcome, OperatorChain, SignedChange, VoteRefusal,
-    VoteResponse,
+    CheckedRequest, ClusterState, MergeOutcome, SignedChange, VoteRefusal, VoteResponse,
 };
 use crate::entropy::EntropySource;
 use crate::erasure::Erasures;
@@ -178,7 +177,10 @@ impl Node {
             JobResult::Listing(checked) => self.listings.merge_verifications(context, checked),
             JobResult::Erasure(result) => self.erasures.handle_result(context, reconciler, result),
             JobResult::Catalog(result) => self.catalog.handle_result(context, *result),
-            JobResult::Changes(result) => link::finish_verification(context, result),
+            JobResult::Changes(link_id, result) => {
+                link::finish_verification(context, link_id, result)
+            }
+            JobResult::Freed => {}
             JobResult::ReportPart(requester, page) => {
                 context.send_response(requester, Ok(Response::Inspection(page)))
             }
@@ -310,16 +312,36 @@ impl Node {
     ///
     /// They are durable once [`Self::get_stored_digest`] equals the digest of the cluster state.
     pub fn submit_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
-        let outcome = link::merge_submitted_changes(&mut self.context, changes, false);
+        let report = link::merge_changes(&mut self.context, link::ChangeSource::Submitter, changes);
         self.dispatch_events_and_messages();
-        outcome
+        report.outcome
     }
 
     /// T12: like [`Self::submit_changes`], for changes that the node's own cluster file contains.
     pub fn force_changes(&mut self, changes: &[SignedChange]) -> MergeOutcome {
-        let outcome = link::merge_submitted_changes(&mut self.context, changes, true);
+        let report =
+            link::merge_changes(&mut self.context, link::ChangeSource::ClusterFile, changes);
         self.dispatch_events_and_messages();
-        outcome
+        report.outcome
+    }
+
+    /// Like [`Self::submit_changes`] or [`Self::force_changes`], but leaves a long merge to another thread.
+    pub fn start_merge(&mut self, changes: Vec<SignedChange>, are_forced: bool) -> link::MergeStep {
+        let source = if are_forced {
+            link::ChangeSource::ClusterFile
+        } else {
+            link::ChangeSource::Submitter
+        };
+        let step = link::start_merge(&mut self.context, source, changes);
+        self.dispatch_events_and_messages();
+        step
+    }
+
+    /// Continues the merge of [`Self::start_merge`] after its job.
+    pub fn finish_merge(&mut self, merge: link::FinishedMerge) -> link::MergeStep {
+        let step = link::finish_merge(&mut self.context, merge);
+        self.dispatch_events_and_messages();
+        step
     }
 
     /// T11: decides on a request for a vote. [`Self::release_vote`] signs it once it is durable.
@@ -342,15 +364,15 @@ impl Node {
         link::handle_link_opened(&mut self.context, link_id, info);
     }
 
-    /// Verifies and keeps one page of an upload, without applying it. The first has no `upload_id`.
+    /// Keeps one page of an upload, without applying it. The first has no `upload_id`.
     ///
     /// Returns the `upload_id` of the next page.
-    pub fn stage_changes(
+    pub fn stage_page(
         &mut self,
         upload_id: Option<u64>,
-        changes: &[SignedChange],
+        page: link::CheckedPage,
     ) -> Result<(u64, MergeOutcome), RequestError> {
-        link::stage_changes(&mut self.context, upload_id, changes)
+        link::stage_page(&mut self.context, upload_id, page)
     }
 
     /// While the audit log is stalled, the node still signs, but its peers prefer other signers.
@@ -734,12 +756,12 @@ impl Node {
         health::is_key_unrecoverable(&self.context, &self.reconciler, key_id)
     }
 
-    /// Returns the operator chain under which the next page of an upload must be valid.
-    pub fn clone_upload_chain(
+    /// Returns what another thread needs to verify the next page of `upload_id`.
+    pub fn create_upload_checker(
         &self,
         upload_id: Option<u64>,
-    ) -> Result<OperatorChain, RequestError> {
-        link::clone_upload_chain(&self.context, upload_id)
+    ) -> Result<link::PageChecker, RequestError> {
+        link::create_upload_checker(&self.context, upload_id)
     }
 
     /// Returns the changes of an upload, for [`Self::submit_changes`].

@@ -8,7 +8,7 @@ use crate::catalog::{CatalogResult, CatalogTimer};
 use crate::erasure::ErasureResult;
 use crate::health::HolderHistogram;
 use crate::lifecycle::LifecycleResult;
-use crate::link::{LinkTimer, ReceivedChanges};
+use crate::link::{ChangeResult, LinkTimer};
 use crate::list::CheckedKeys;
 use crate::reconcile::{RecoveryResult, RecoveryTimer};
 use crate::route::{Requester, RoutingResult, RoutingTimer};
@@ -47,8 +47,9 @@ pub(crate) enum JobResult {
     Listing(CheckedKeys),
     Erasure(ErasureResult),
     Catalog(Box<CatalogResult>),
-    /// The valid changes of an unapproved link, or the link that sent an invalid one.
-    Changes(Result<ReceivedChanges, LinkId>),
+    Changes(LinkId, ChangeResult),
+    /// The job has only freed memory.
+    Freed,
     HolderCounts(HolderHistogram),
     ReportPart(Requester, InspectionPage),
     /// The keys in which the sweep has found a corrupt share.

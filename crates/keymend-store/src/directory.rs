@@ -4,19 +4,20 @@ use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fmt, io};
 
 use zeroize::Zeroizing;
 
 use crate::cipher::{Cipher, SEAL_OVERHEAD};
+use crate::cluster_state::{ClusterStateCodec, ClusterStatePart, StoredClusterState};
 use crate::directory_lock::DirectoryLock;
 use crate::error::IoContext;
 use crate::file::{
     create_private_directory, is_same_file, list_directory, restore_directory, write_atomically,
 };
-use crate::header::{DIRECTORY_FORMAT_VERSION, FileHeader, HEADER_LENGTH};
+use crate::header::{BASE_DIRECTORY_FORMAT, DIRECTORY_FORMAT_VERSION, FileHeader, HEADER_LENGTH};
 use crate::shares::create_share_file;
 use crate::watched_file::{FileStamp, stamp_file};
 use crate::{SealingKey, StoreError};
@@ -36,9 +37,9 @@ pub struct DataDirectory {
     pub(crate) share_cipher: Cipher,
     pub(crate) lock: Arc<DirectoryLock>,
     identity_cipher: Cipher,
-    /// In the format of this release, which the file has once `has_current_format` is true.
-    identity_content: Vec<u8>,
-    has_current_format: AtomicBool,
+    state_codec: ClusterStateCodec,
+    /// The directory format that the identity file names.
+    format: AtomicU32,
     /// D2: the stamp of each small file when it was last read or written; `None` if it was absent.
     expected_stamps: Mutex<BTreeMap<&'static str, Option<FileStamp>>>,
 }
@@ -63,7 +64,9 @@ impl DataDirectory {
             }
         }
         let header = FileHeader::new(cluster_id, node_id, sealing_key);
-        let content = seal_identity(header, sealing_key, incarnation_seed);
+        let cipher = derive_identity_cipher(&header, sealing_key);
+        let content =
+            seal_identity(header.with_format(BASE_DIRECTORY_FORMAT), &cipher, incarnation_seed);
         write_atomically(&path.join(IDENTITY_FILE_NAME), &content)?;
         create_share_file(path, &header)?;
         Self::open_locked(path, header, sealing_key, lock)
@@ -108,8 +111,8 @@ impl DataDirectory {
         Ok(Self {
             path: path.to_owned(),
             identity_cipher: derive_identity_cipher(&header, sealing_key),
-            identity_content: seal_identity(header, sealing_key, &incarnation_seed),
-            has_current_format: (identity.header.format_version == DIRECTORY_FORMAT_VERSION).into(),
+            state_codec: ClusterStateCodec::new(&header, sealing_key),
+            format: identity.header.format_version.into(),
             incarnation_seed,
             expected_stamps,
             header,
@@ -128,18 +131,28 @@ impl DataDirectory {
         &self.incarnation_seed
     }
 
-    /// C1: makes earlier releases refuse this directory. Calls must not overlap with other writes.
-    pub fn raise_format(&self) -> Result<(), StoreError> {
-        if !self.has_current_format.load(Ordering::Relaxed) {
-            self.write_file(IDENTITY_FILE_NAME, &self.identity_content)?;
-            self.has_current_format.store(true, Ordering::Relaxed);
-        }
+    /// C4: returns the directory format. Nothing of a later one may be written.
+    pub fn get_format(&self) -> u32 {
+        self.format.load(Ordering::Relaxed)
+    }
+
+    /// C1: makes the releases before `format` refuse this directory. It never lowers the format.
+    /// Calls must not overlap with other writes.
+    pub fn raise_format(&self, format: u32) -> Result<(), StoreError> {
+        if self.get_format() < format { self.write_identity(format) } else { Ok(()) }
+    }
+
+    fn write_identity(&self, format: u32) -> Result<(), StoreError> {
+        let header = self.header.with_format(format);
+        let content = seal_identity(header, &self.identity_cipher, &self.incarnation_seed);
+        self.write_file(IDENTITY_FILE_NAME, &content)?;
+        self.format.store(format, Ordering::Relaxed);
         Ok(())
     }
 
     /// Returns a part of the cluster state, or `None` if it is absent, damaged or unreadable.
-    pub fn read_cluster_state(&self, part: ClusterStatePart) -> Option<Vec<u8>> {
-        part.read_content(&self.path, &self.header)
+    pub fn read_cluster_state(&self, part: ClusterStatePart) -> Option<StoredClusterState> {
+        self.state_codec.read_part(&self.path, part)
     }
 
     /// Like [`Self::read_cluster_state`]. It takes no lock, so a node may be running in the directory.
@@ -149,8 +162,9 @@ impl DataDirectory {
         node_id: u32,
         sealing_key: &SealingKey,
         part: ClusterStatePart,
-    ) -> Option<Vec<u8>> {
-        part.read_content(path, &FileHeader::new(cluster_id, node_id, sealing_key))
+    ) -> Option<StoredClusterState> {
+        let header = FileHeader::new(cluster_id, node_id, sealing_key);
+        ClusterStateCodec::new(&header, sealing_key).read_part(path, part)
     }
 
     /// Atomically and durably replaces a part of the cluster state, which is not encrypted. Calls
@@ -160,9 +174,8 @@ impl DataDirectory {
         part: ClusterStatePart,
         state: &[u8],
     ) -> Result<(), StoreError> {
-        self.raise_format()?;
-        let content = [&self.header.encode(), &blake3::hash(state).as_bytes()[..], state].concat();
-        self.write_file(part.get_file_name(), &content)
+        self.raise_format(BASE_DIRECTORY_FORMAT)?;
+        self.write_file(part.get_file_name(), &self.state_codec.encode_file(state))
     }
 
     /// Durably appends `bytes` to [`ClusterStatePart::Recent`], which this process has last written
@@ -177,9 +190,7 @@ impl DataDirectory {
             if Some(FileStamp::from_metadata(&file.metadata()?)) != expected {
                 return Err(io::Error::other("another process has changed the file"));
             }
-            let length = (bytes.len() as u64).to_le_bytes();
-            let result =
-                file.write_all(&[&length, &blake3::hash(bytes).as_bytes()[..], bytes].concat());
+            let result = file.write_all(&self.state_codec.encode_append(bytes));
             self.lock_stamps().insert(name, Some(stamp_file(&file)?));
             result.and_then(|()| file.sync_data())
         };
@@ -212,7 +223,7 @@ impl DataDirectory {
         if let Some(lock) = new_lock {
             self.lock = Arc::new(lock);
         }
-        self.write_file(IDENTITY_FILE_NAME, &self.identity_content)
+        self.write_identity(self.get_format().max(BASE_DIRECTORY_FORMAT))
     }
 
     fn write_file(&self, name: &'static str, content: &[u8]) -> Result<(), StoreError> {
@@ -230,48 +241,6 @@ impl fmt::Debug for DataDirectory {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("DataDirectory").field("path", &self.path).finish_non_exhaustive()
     }
-}
-
-/// One of the two files of the cluster state, so that a small change does not rewrite a large state.
-#[derive(Clone, Copy, Debug)]
-pub enum ClusterStatePart {
-    /// The state at some earlier time.
-    Base,
-    /// What was appended since then, up to the first torn or damaged append.
-    Recent,
-}
-
-impl ClusterStatePart {
-    const ALL: [Self; 2] = [Self::Base, Self::Recent];
-
-    fn read_content(self, directory_path: &Path, header: &FileHeader) -> Option<Vec<u8>> {
-        let content = fs::read(directory_path.join(self.get_file_name())).ok()?;
-        let (checksum, state) = content.strip_prefix(&*header.encode())?.split_first_chunk()?;
-        if blake3::hash(b"").as_bytes() != checksum {
-            return (blake3::hash(state).as_bytes() == checksum).then(|| state.to_vec());
-        }
-        let (mut frames, mut appended) = (state, Vec::new());
-        while let Some((bytes, remainder)) = split_frame(frames) {
-            appended.extend_from_slice(bytes);
-            frames = remainder;
-        }
-        Some(appended)
-    }
-
-    fn get_file_name(self) -> &'static str {
-        match self {
-            Self::Base => "cluster-state",
-            Self::Recent => "cluster-state-recent",
-        }
-    }
-}
-
-/// Returns the first appended bytes in `frames` and the later frames, unless it is torn or damaged.
-fn split_frame(frames: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (length, frames) = frames.split_first_chunk()?;
-    let (checksum, frames) = frames.split_first_chunk()?;
-    let parts = frames.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
-    (blake3::hash(parts.0).as_bytes() == checksum).then_some(parts)
 }
 
 /// The content of an identity file whose header is intact.
@@ -320,11 +289,11 @@ impl IdentityFile {
 }
 
 /// Returns the content of an identity file.
-fn seal_identity(header: FileHeader, sealing_key: &SealingKey, seed: &[u8; 32]) -> Vec<u8> {
-    let mut content = header.with_format(DIRECTORY_FORMAT_VERSION).encode();
+fn seal_identity(header: FileHeader, cipher: &Cipher, seed: &[u8; 32]) -> Vec<u8> {
+    let mut content = header.encode();
     content.resize(HEADER_LENGTH + SEAL_OVERHEAD + seed.len(), 0);
     let (header_bytes, sealed_seed) = content.split_at_mut(HEADER_LENGTH);
-    derive_identity_cipher(&header, sealing_key).seal_message(header_bytes, seed, sealed_seed);
+    cipher.seal_message(header_bytes, seed, sealed_seed);
     content
 }
 

@@ -18,6 +18,7 @@
 mod appendable_file;
 pub mod audit;
 mod cipher;
+mod cluster_state;
 mod directory;
 mod directory_lock;
 mod error;
@@ -31,9 +32,10 @@ mod shares;
 mod watched_file;
 
 pub use appendable_file::AppendableFile;
-pub use directory::{ClusterStatePart, DataDirectory};
+pub use cluster_state::{ClusterStatePart, StoredClusterState};
+pub use directory::DataDirectory;
 pub use error::StoreError;
-pub use header::{DIRECTORY_FORMAT_VERSION, FORMAT_VERSION};
+pub use header::{BASE_DIRECTORY_FORMAT, DIRECTORY_FORMAT_VERSION, FORMAT_VERSION};
 pub use sealing_key::{SealingKey, SealingKeyError};
 pub use shares::{
     DamageReport, FREE_BLOCK, MAX_VALUE_LENGTH, OpenReport, RecordKey, SHARE_FILE_NAME,

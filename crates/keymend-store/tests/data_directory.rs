@@ -178,11 +178,14 @@ fn damaged_or_newer_identity_is_refused() {
         modify_file(&identity_path, |bytes| bytes[offset] ^= 1);
     }
     modify_file(&identity_path, |bytes| {
-        bytes[8] = 5;
+        bytes[8] = 200;
         let checksum = blake3::hash(&bytes[..48]);
         bytes[48..64].copy_from_slice(&checksum.as_bytes()[..16]);
     });
-    assert!(matches!(open_directory(&path), Err(StoreError::UnsupportedFormat { version: 5, .. })));
+    assert!(matches!(
+        open_directory(&path),
+        Err(StoreError::UnsupportedFormat { version: 200, .. })
+    ));
 }
 
 #[test]
@@ -205,7 +208,7 @@ fn damaged_cluster_state_reads_as_absent() {
     assert_eq!(directory.read_cluster_state(Base), None);
     for state in [&b"long first state"[..], b"second"] {
         directory.write_cluster_state(Base, state).unwrap();
-        assert_eq!(directory.read_cluster_state(Base).unwrap(), state);
+        assert_eq!(directory.read_cluster_state(Base).unwrap().bytes, state);
     }
     modify_file(&path.path().join("cluster-state"), |bytes| bytes[bytes.len() - 1] ^= 1);
     assert_eq!(directory.read_cluster_state(Base), None);

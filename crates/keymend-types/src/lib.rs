@@ -24,4 +24,4 @@ pub use id::{
     Namespace, NodeId, ParseError, RecordDigest, RecoverySetId, RequestId, Seed, StateDigest,
 };
 pub use redaction::redact_secrets;
-pub use version::{VERSION, Version};
+pub use version::{BASE_VERSION, VERSION, Version};

@@ -136,6 +136,10 @@ fn find_problem(
             let is_known = state.get_imports().contains_key(import_id);
             return (!is_known).then_some(Refusal::UnknownImport { import_id: *import_id });
         }
+        Record::ClusterVersion(version) => {
+            let current = state.get_cluster_version();
+            return (*version <= current).then_some(Refusal::FinalizedUpgrade { version: current });
+        }
         Record::Annotation(_)
         | Record::OverrideLock(_)
         | Record::RetireLayout(_)

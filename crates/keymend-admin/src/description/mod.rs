@@ -84,6 +84,9 @@ pub(crate) fn describe_record(record: &Record, state: &ClusterState) -> Vec<Stri
                 "Abandon the log entry {entry}, which an interrupted command may have committed."
             )
         }
+        Record::ClusterVersion(version) => format!(
+            "FINALIZE the upgrade to keymend {version}: no node can run an earlier release any more."
+        ),
         Record::CancelImport(import_id) => {
             format!("Cancel the import {import_id}. No further key of it arrives.")
         }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_protocol::api::{ErrorCode, NodeStatus, RequestError};
-use keymend_protocol::cluster::{ClusterState, MergeOutcome, VoteRefusal, VoteResponse};
+use keymend_protocol::cluster::{ClusterState, VoteRefusal, VoteResponse};
+use keymend_protocol::link::MergeStep;
 
 use super::Driver;
 use crate::handle::{Command, MergeReply};
@@ -32,14 +33,8 @@ impl Driver {
         }
     }
 
-    fn get_cluster_snapshot(&mut self) -> Arc<ClusterState> {
-        let state = self.node.get_cluster_state();
-        let snapshots = &mut self.cluster_snapshots;
-        if snapshots[0].get_digest() != state.get_digest() {
-            snapshots.swap(0, 1);
-            Arc::make_mut(&mut snapshots[0]).update_copy(state);
-        }
-        Arc::clone(&snapshots[0])
+    fn get_cluster_snapshot(&self) -> Arc<ClusterState> {
+        self.node.get_cluster_state().clone().into()
     }
 
     fn execute_command(&mut self, command: Command) {
@@ -77,20 +72,23 @@ impl Driver {
                 let omitted = self.node.get_cluster_state().list_omitted_changes();
                 drop(reply.send(omitted.map(|(_, change)| change.clone()).collect()));
             }
-            Command::GetUploadSnapshot(upload_id, reply) => {
-                let chain = self.node.clone_upload_chain(upload_id);
-                drop(reply.send(chain.map(|chain| (self.get_cluster_snapshot(), chain))));
+            Command::GetUploadChecker(upload_id, reply) => {
+                drop(reply.send(self.node.create_upload_checker(upload_id).map(Box::new)));
             }
-            Command::StageChanges(upload_id, changes, reply) => {
-                drop(reply.send(self.node.stage_changes(upload_id, &changes)));
+            Command::StagePage(upload_id, page, reply) => {
+                drop(reply.send(self.node.stage_page(upload_id, *page)));
             }
             Command::SubmitChanges(changes, reply) => {
-                let outcome = self.node.submit_changes(&changes);
-                self.queue_merge_reply(outcome, reply);
+                let step = self.node.start_merge(changes, false);
+                self.queue_merge_reply(step, reply);
             }
             Command::ForceChanges(changes, reply) => {
-                let outcome = self.node.force_changes(&changes);
-                self.queue_merge_reply(outcome, reply);
+                let step = self.node.start_merge(changes, true);
+                self.queue_merge_reply(step, reply);
+            }
+            Command::FinishMerge(merge, reply) => {
+                let step = self.node.finish_merge(*merge);
+                self.queue_merge_reply(step, reply);
             }
             Command::GetVotingSnapshot(reply) => {
                 drop(reply.send((self.get_cluster_snapshot(), self.node.get_peer_time_ms())));
@@ -105,8 +103,8 @@ impl Driver {
             Command::SubmitStagedChanges(upload_id, reply) => {
                 match self.node.list_staged_changes(upload_id) {
                     Ok(changes) => {
-                        let outcome = self.node.submit_changes(&changes);
-                        self.queue_merge_reply(outcome, reply);
+                        let step = self.node.start_merge(changes, false);
+                        self.queue_merge_reply(step, reply);
                     }
                     Err(error) => drop(reply.send(Err(error))),
                 }
@@ -114,9 +112,12 @@ impl Driver {
         }
     }
 
-    fn queue_merge_reply(&mut self, outcome: MergeOutcome, reply: MergeReply) {
+    fn queue_merge_reply(&mut self, step: MergeStep, reply: MergeReply) {
+        if let MergeStep::Run(_) = step {
+            return drop(reply.send(Ok(step)));
+        }
         self.pending_merges.retain(|(_, reply)| !reply.is_closed());
-        self.pending_merges.push((outcome, reply));
+        self.pending_merges.push((step, reply));
         self.answer_merges(true);
     }
 
@@ -132,10 +133,10 @@ impl Driver {
         }
         let is_stored = self.node.get_stored_digest() == self.node.get_cluster_state().get_digest();
         if is_stored || !has_write_succeeded {
-            for (outcome, reply) in self.pending_merges.drain(..) {
+            for (step, reply) in self.pending_merges.drain(..) {
                 let message = "the node cannot store the cluster state";
                 let error = || RequestError::new(ErrorCode::Unavailable, message);
-                let _ = reply.send(is_stored.then_some(outcome).ok_or_else(error));
+                let _ = reply.send(is_stored.then_some(step).ok_or_else(error));
             }
         }
     }

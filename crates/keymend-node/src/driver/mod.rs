@@ -21,7 +21,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use keymend_protocol::api::NodeState;
-use keymend_protocol::cluster::{ClusterState, MergeOutcome, VoteResponse};
+use keymend_protocol::cluster::VoteResponse;
+use keymend_protocol::link::MergeStep;
 use keymend_protocol::link::PendingVote;
 use keymend_protocol::message::Frame;
 use keymend_protocol::{
@@ -62,9 +63,7 @@ pub(crate) struct Driver {
     /// Votes that wait until they are durable.
     pending_votes: Vec<(PendingVote, tokio::sync::oneshot::Sender<VoteResponse>)>,
     /// Merges that wait until the cluster state is durable.
-    pending_merges: Vec<(MergeOutcome, MergeReply)>,
-    /// Copies of the cluster state for other threads. One is updated while requests read the other.
-    cluster_snapshots: [Arc<ClusterState>; 2],
+    pending_merges: Vec<(MergeStep, MergeReply)>,
     /// The state whose clients the HTTP handlers have.
     published_digest: Option<StateDigest>,
     /// The writes of this turn.
@@ -96,7 +95,6 @@ impl Driver {
         let deliver_completions =
             move |priority, batch| events.send_event(Event::JobsFinished(priority, batch));
         Self {
-            cluster_snapshots: [(); 2].map(|()| node.get_cluster_state().clone().into()),
             node,
             links: LinkSet::new(services.events.clone(), Arc::clone(&services.metrics)),
             scheduler: Scheduler::new(worker_thread_count, Job::run, deliver_completions),

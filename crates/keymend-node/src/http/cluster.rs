@@ -121,7 +121,7 @@ pub(super) async fn submit_changes(
         changes.extend(log);
         Ok(UploadPage { cluster_id, changes, upload_id: None, is_last: true })
     };
-    let changes = verify_page(&node, &caller, decode_page).await?.changes;
+    let changes = verify_page(&node, &caller, decode_page).await?.0.changes;
     let outcome = node.submit_changes(changes).await?;
     force_refused_changes(&node, &caller, outcome).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -139,9 +139,10 @@ pub(super) async fn upload_page(
     Extension(caller): Extension<Arc<Caller>>,
     RawBody(body): RawBody,
 ) -> JsonResult<UploadReceipt> {
-    let UploadPage { changes, upload_id, is_last, .. } =
+    let (UploadPage { changes, upload_id, is_last, .. }, checker) =
         verify_page(&node, &caller, move || decode_json(&body)).await?;
-    let (upload_id, outcome) = node.stage_changes(upload_id, changes).await?;
+    let page = caller.run_on_thread(move || checker.check_page(changes)).await;
+    let (upload_id, outcome) = node.stage_page(upload_id, page).await?;
     check_outcome(&outcome)?;
     if is_last {
         let outcome = node.submit_staged_changes(upload_id).await?;

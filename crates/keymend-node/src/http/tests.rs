@@ -313,7 +313,8 @@ async fn bad_authorization_headers_are_refused() {
 /// S6
 #[tokio::test]
 async fn event_loop_receives_only_new_changes_whose_signatures_are_all_valid() {
-    use keymend_protocol::cluster::{ClusterState, MergeOutcome, OperatorSet, SignedChange};
+    use keymend_protocol::cluster::{ClusterState, OperatorSet, SignedChange};
+    use keymend_protocol::link::{MergeStep, PageChecker};
     let operator = SigningKey::from_seed(&[1; 32]);
     let operators = OperatorSet::new(1, [operator.get_public_key()]).unwrap();
     let state = Arc::new(ClusterState::create_cluster([0; 16], operators));
@@ -337,13 +338,15 @@ async fn event_loop_receives_only_new_changes_whose_signatures_are_all_valid() {
             let (response, mut received) = (tokio::spawn(call), None);
             while let Some(Event::Command(command)) = events.recv().await {
                 match command {
-                    Command::GetUploadSnapshot(_, reply) => {
-                        drop(reply.send(Ok((state.clone(), state.clone_chain()))));
+                    Command::GetUploadChecker(_, reply) => {
+                        drop(reply.send(Ok(PageChecker::new(&state).into())));
                     }
                     Command::SubmitChanges(changes, reply) => {
-                        received = reply.send(Ok(MergeOutcome::default())).ok().and(Some(changes));
+                        let step = MergeStep::Done(Default::default());
+                        received = reply.send(Ok(step)).ok().and(Some(changes));
                     }
-                    Command::StageChanges(_, changes, reply) => {
+                    Command::StagePage(_, page, reply) => {
+                        let changes = page.list_valid_changes().cloned().collect();
                         received = reply.send(Ok(Default::default())).ok().and(Some(changes));
                     }
                     _ => {}

@@ -1,13 +1,81 @@
 //! The stored cluster state: a base that is seldom rewritten, and the writes that were appended since.
 
+use std::error::Error;
+use std::path::{Path, PathBuf};
+
+use keymend_api::ClusterFile;
 use keymend_protocol::cluster::{ChangeError, ClusterState, SignedChange};
 use keymend_protocol::encoding::decode_json_strictly;
-use keymend_store::{ClusterStatePart, DataDirectory, SealingKey, StoreError};
+use keymend_protocol::{ClusterId, Version};
+use keymend_store::{
+    BASE_DIRECTORY_FORMAT, ClusterStatePart, DIRECTORY_FORMAT_VERSION, DataDirectory, SealingKey,
+    StoreError, StoredClusterState,
+};
 
 use crate::{Config, NodeError};
 
+/// C4: each directory format above [`BASE_DIRECTORY_FORMAT`], as the cluster version that allows it.
+const DIRECTORY_FORMAT_RELEASES: [&str;
+    (DIRECTORY_FORMAT_VERSION - BASE_DIRECTORY_FORMAT) as usize] = [];
 /// The base is rewritten once the appends exceed both this and its own length.
 const MIN_COMPACTION_BYTES: usize = 256 * 1024;
+
+/// The cluster file with which a node starts. The node verifies only what its stored state lacks.
+pub(crate) struct StartFile {
+    path: PathBuf,
+    cluster_id: ClusterId,
+    changes: Vec<SignedChange>,
+    /// Where the field `log` starts in `changes`.
+    log_offset: usize,
+}
+
+impl StartFile {
+    pub(crate) fn load(path: &Path) -> Result<Self, NodeError> {
+        let file = ClusterFile::load(path).map_err(|error| {
+            NodeError::from_file("cluster_file", path, error.source().unwrap_or(&error))
+        })?;
+        Ok(Self::new(path.into(), file))
+    }
+
+    fn new(path: PathBuf, ClusterFile { cluster_id, mut changes, log }: ClusterFile) -> Self {
+        let log_offset = changes.len();
+        changes.extend(log);
+        Self { path, cluster_id, changes, log_offset }
+    }
+
+    pub(crate) fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
+    }
+
+    pub(crate) fn verify_changes(&self) -> Result<ClusterState, NodeError> {
+        let (changes, log) = self.changes.split_at(self.log_offset);
+        let file =
+            ClusterFile { cluster_id: self.cluster_id, changes: changes.into(), log: log.into() };
+        file.to_state().map_err(|error| NodeError::from_file("cluster_file", &self.path, &error))
+    }
+
+    /// Merges this file into `state`, and returns the new changes.
+    fn merge_into(&self, state: &mut ClusterState) -> Result<Vec<SignedChange>, NodeError> {
+        let mut merged = state.clone();
+        let outcome = merged.merge_submission(&self.changes);
+        if outcome.refused.is_empty() {
+            *state = merged;
+            return Ok(outcome.accepted);
+        }
+        // An invalid file prevents the start. One that conflicts with the stored state does not.
+        let outcome = state.merge_submission(&self.verify_changes()?.list_portable_changes());
+        for (change, error) in outcome.refused {
+            tracing::warn!(%change, %error, "ignored a change of the cluster file");
+        }
+        Ok(outcome.accepted)
+    }
+}
+
+impl From<ClusterState> for StartFile {
+    fn from(state: ClusterState) -> Self {
+        Self::new(PathBuf::new(), ClusterFile::from_state(&state))
+    }
+}
 
 /// Knows what the files of the cluster state contain.
 pub(crate) struct ClusterStore {
@@ -17,12 +85,13 @@ pub(crate) struct ClusterStore {
     stored_count: Option<usize>,
     /// The bytes that can be appended before the base is rewritten without old votes and certificates.
     remaining_bytes: usize,
-    has_base: bool,
-    /// Whether the start has read appends, which the previous process may not have synced.
-    has_appends: bool,
+    /// Whether the files lack a change of the loaded state or a MAC, or have appends, which the
+    /// previous process may not have synced.
+    needs_rewrite: bool,
+    /// C4: the format that the cluster version allows.
+    directory_format: u32,
     /// The changes that only the cluster file had at the start. The audit log needs them.
     pub file_changes: Vec<SignedChange>,
-    has_file_entries: bool,
     /// False if the start has failed to store its state, so that a power loss can undo a part of it.
     pub is_loaded_state_durable: bool,
 }
@@ -31,14 +100,13 @@ impl ClusterStore {
     /// Merges the state of the cluster file into the stored state, and stores the result.
     pub fn load_state(
         directory: &DataDirectory,
-        file_state: ClusterState,
+        file: impl Into<StartFile>,
     ) -> Result<(Self, ClusterState), NodeError> {
-        let (mut store, state) = Self::read_state(directory, file_state)?;
-        let has_file_additions = !store.file_changes.is_empty() || store.has_file_entries;
-        let result = if !store.has_base || store.has_appends || has_file_additions {
+        let (mut store, state) = Self::read_state(directory, file)?;
+        let result = if store.needs_rewrite {
             store.rewrite_state(directory).inspect_err(|_| store.is_loaded_state_durable = false)
         } else {
-            directory.raise_format()
+            directory.raise_format(store.directory_format)
         };
         // A node with a full disk still helps with repairs, so it starts.
         if let Err(error) = result {
@@ -52,55 +120,55 @@ impl ClusterStore {
     /// C1: a damaged file is like an old disk (T3), but an intact one is never skipped or overwritten.
     pub fn read_state(
         directory: &DataDirectory,
-        file_state: ClusterState,
+        file: impl Into<StartFile>,
     ) -> Result<(Self, ClusterState), NodeError> {
-        Self::merge_parts(|part| directory.read_cluster_state(part), file_state)
+        Self::merge_parts(|part| directory.read_cluster_state(part), &file.into())
     }
 
     fn merge_parts(
-        read_part: impl Fn(ClusterStatePart) -> Option<Vec<u8>>,
-        file_state: ClusterState,
+        read_part: impl Fn(ClusterStatePart) -> Option<StoredClusterState>,
+        file: &StartFile,
     ) -> Result<(Self, ClusterState), NodeError> {
-        let read_changes = |part| -> Result<Vec<SignedChange>, ChangeError> {
-            let bytes = read_part(part).unwrap_or_default();
-            let lines = bytes.split(|byte| *byte == b'\n').filter(|line| !line.is_empty());
-            let writes: Result<Vec<Vec<_>>, _> = lines.map(decode_json_strictly).collect();
-            Ok(writes?.concat())
+        // This node has verified whatever it has authenticated.
+        let read_changes = |part| -> Result<(Vec<SignedChange>, bool), ChangeError> {
+            let StoredClusterState { bytes, is_unauthenticated } =
+                read_part(part).unwrap_or_default();
+            let mut changes = Vec::new();
+            for line in bytes.split(|byte| *byte == b'\n').filter(|line| !line.is_empty()) {
+                changes.append(&mut decode_json_strictly(line)?);
+            }
+            Ok((changes, !is_unauthenticated))
         };
         // A running node that rewrites the base then empties the other file, so that is read first.
-        let mut recent = read_changes(ClusterStatePart::Recent)?;
+        let (mut recent, is_recent_verified) = read_changes(ClusterStatePart::Recent)?;
         let has_appends = !recent.is_empty();
-        let base = read_changes(ClusterStatePart::Base)?;
-        let file_changes = file_state.list_portable_changes();
+        let (base, is_base_verified) = read_changes(ClusterStatePart::Base)?;
         // T6: the stored state goes first, because it pins the newest link of the operator chain.
         let mut state = match base.as_slice() {
-            [] => file_state,
-            base => ClusterState::from_stored_changes(file_state.get_cluster_id(), base)?,
+            [] => file.verify_changes()?,
+            base => ClusterState::from_stored_changes(file.cluster_id, base, is_base_verified)?,
         };
         state.restore_vote_record(&recent)?;
         recent.retain(|change| !change.is_vote_record());
         // A rotation can have omitted a recent change, so only a parse error matters.
-        let mut errors = state.merge_changes(&recent).refused.into_iter().map(|(_, error)| error);
+        let refused = state.merge_stored_changes(&recent, is_recent_verified).refused;
+        let mut errors = refused.into_iter().map(|(_, error)| error);
         if let Some(error) = errors.find(|error| matches!(error, ChangeError::Malformed(_))) {
             return Err(error.into());
         }
         state.add_omissions(&recent);
-        let outcome = state.merge_submission(&file_changes);
-        for (change, error) in outcome.refused {
-            tracing::warn!(%change, %error, "ignored a change of the cluster file");
-        }
-        let accepted =
-            if base.is_empty() { state.list_portable_changes() } else { outcome.accepted };
-        let (entries, file_changes): (Vec<_>, _) =
-            accepted.into_iter().partition(SignedChange::is_entry);
+        let accepted = file.merge_into(&mut state)?;
+        let mut file_changes =
+            if base.is_empty() { state.list_portable_changes() } else { accepted };
+        let needs_rewrite = has_appends || !is_base_verified || !file_changes.is_empty();
+        file_changes.retain(|change| !change.is_entry());
         let store = Self {
             changes: state.list_stored_changes(),
             stored_count: None,
             remaining_bytes: 0,
-            has_base: !base.is_empty(),
-            has_appends,
+            needs_rewrite,
+            directory_format: select_directory_format(&state.get_cluster_version()),
             file_changes,
-            has_file_entries: !entries.is_empty(),
             is_loaded_state_durable: true,
         };
         Ok((store, state))
@@ -108,6 +176,10 @@ impl ClusterStore {
 
     /// Adds `changes` to what the next [`Self::write_state`] stores.
     pub fn queue_changes(&mut self, changes: &[SignedChange]) {
+        for change in changes {
+            let format = select_directory_format(&change.get_min_versions().node);
+            self.directory_format = self.directory_format.max(format);
+        }
         self.changes.extend_from_slice(changes);
     }
 
@@ -118,6 +190,7 @@ impl ClusterStore {
         let Some(line) = line.filter(|line| line.len() <= self.remaining_bytes) else {
             return self.rewrite_state(directory);
         };
+        directory.raise_format(self.directory_format)?;
         directory.append_cluster_state(&line)?;
         self.remaining_bytes -= line.len();
         self.stored_count = Some(self.changes.len());
@@ -127,6 +200,7 @@ impl ClusterStore {
     /// D2: writes both files again, whatever they contain.
     pub fn rewrite_state(&mut self, directory: &DataDirectory) -> Result<(), StoreError> {
         self.stored_count = None;
+        directory.raise_format(self.directory_format)?;
         SignedChange::compact_stored_changes(&mut self.changes);
         let base = encode_line(&self.changes);
         directory.write_cluster_state(ClusterStatePart::Base, &base)?;
@@ -136,6 +210,11 @@ impl ClusterStore {
         self.stored_count = Some(self.changes.len());
         Ok(())
     }
+}
+
+fn select_directory_format(cluster_version: &Version) -> u32 {
+    let is_allowed = |release: &&str| *cluster_version >= release.parse().expect("it is a version");
+    BASE_DIRECTORY_FORMAT + DIRECTORY_FORMAT_RELEASES.into_iter().filter(is_allowed).count() as u32
 }
 
 fn encode_line(changes: &[SignedChange]) -> Vec<u8> {
@@ -155,16 +234,14 @@ pub fn read_starting_state(
     let read_part = |part| {
         DataDirectory::read_unlocked_cluster_state(path, cluster_id, node_id, sealing_key, part)
     };
-    Ok(ClusterStore::merge_parts(read_part, file_state)?.1)
+    Ok(ClusterStore::merge_parts(read_part, &file_state.into())?.1)
 }
 
 #[cfg(test)]
 mod tests {
     use std::fs;
-    use std::path::Path;
 
     use keymend_crypto::identity::SigningKey;
-    use keymend_protocol::ClusterId;
     use keymend_protocol::cluster::{Change, MoveRate, OperatorSet, Record};
 
     use super::*;
@@ -212,7 +289,7 @@ mod tests {
                 directory.write_cluster_state(part, &bytes).unwrap();
                 let result = ClusterStore::load_state(&directory, file_state);
                 assert!(matches!(result, Err(NodeError::InvalidStoredState(_))), "{part:?}");
-                assert_eq!(directory.read_cluster_state(part), Some(bytes));
+                assert_eq!(directory.read_cluster_state(part).unwrap().bytes, bytes);
             }
         }
     }
@@ -248,6 +325,33 @@ mod tests {
                 assert_eq!(loaded.get_move_rate(), expected);
                 assert_eq!(loaded.list_omitted_changes().count(), omitted_count);
             }
+        }
+    }
+
+    /// T1: a writer without the sealing key can recompute a checksum, but no MAC.
+    #[test]
+    fn only_authenticated_changes_are_loaded_without_their_signatures() {
+        let operator = SigningKey::from_seed(&[1; 32]);
+        for (part, name) in [
+            (ClusterStatePart::Base, "cluster-state"),
+            (ClusterStatePart::Recent, "cluster-state-recent"),
+        ] {
+            let (path, directory, file_state) = create_directory(&operator);
+            ClusterStore::load_state(&directory, file_state.clone()).unwrap();
+            let change = file_state.propose_records(vec![file_state.propose_move_rate(1)]);
+            let unsigned = file_state.create_proposal(&change, u64::MAX);
+            let line = encode_line(&[file_state.list_stored_changes().remove(0), unsigned]);
+            directory.write_cluster_state(part, &line).unwrap();
+            let load_sequence = || {
+                let result = ClusterStore::read_state(&directory, file_state.clone());
+                result.map_or(0, |(_, state)| state.get_move_rate().sequence)
+            };
+            assert_eq!(load_sequence(), 1);
+            let mut content = fs::read(path.path().join(name)).unwrap();
+            content[64..96].copy_from_slice(blake3::hash(&line).as_bytes());
+            fs::write(path.path().join(name), content).unwrap();
+            assert!(directory.read_cluster_state(part).unwrap().is_unauthenticated);
+            assert_eq!(load_sequence(), 0);
         }
     }
 

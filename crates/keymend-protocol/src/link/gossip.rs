@@ -9,26 +9,25 @@ use super::connection::review_link;
 use super::dial::{dial_permanent_peers, select_permanent_peers};
 use super::erasure::ErasureAnswer;
 use super::input::LinkTimer;
+use super::merge::MergeReport;
 use super::pull::Transfer;
 use super::pull::request_changes;
 use super::staging::Staging;
 use super::verification::ReceivedChanges;
-use super::voting::{VoteVersion, select_admission};
+use super::voting::VoteVersion;
 use super::{Link, LinkMessage, startup};
 use crate::api::{CellMerge, NodeState, StartupStatus};
-use crate::cluster::{
-    Admission, ChangeError, ClusterState, MergeOutcome, SignedChange, SuccessorPriority,
-};
+use crate::cluster::{ClusterState, SignedChange, SuccessorPriority};
 use crate::event::Event;
 use crate::keyring::WriteOwner;
 use crate::message::Message;
-use crate::{Alarm, AuditEvent, ChangeDigest, Context, Instant, LinkId, NodeId, StateDigest};
+use crate::{Alarm, ChangeDigest, Context, Instant, LinkId, NodeId, StateDigest};
 
 /// The cell peers to which a node passes a change. A node that all of them miss, about 1 in 400,
 /// pulls it when it sees the next frame.
 const FAN_OUT: usize = 6;
 /// The concurrent changes that peers can receive in any order without delaying their requests.
-const RECENT_CHANGE_COUNT: usize = 4;
+pub(super) const RECENT_CHANGE_COUNT: usize = 4;
 /// Smaller changes are pushed. Larger ones are announced and then pulled.
 const MAX_PUSHED_BYTES: usize = 8 * 1024;
 /// Spaces the requests on one link, and lets one link's answer arrive before others are asked.
@@ -65,8 +64,8 @@ pub(crate) struct Gossip {
     /// The heads of the log, as of the last alarm or merge.
     head_count: usize,
     pub(super) staging: Staging,
-    /// Whether a job verifies the changes of an unapproved link.
-    pub(super) is_verifying: bool,
+    /// The running jobs that verify or merge the changes of links.
+    pub(super) job_count: usize,
     /// The tags of the states that the operators have confirmed for this process.
     confirmed_tags: BTreeSet<u64>,
     /// T6: the omitted changes for which this process has raised an alarm.
@@ -90,7 +89,7 @@ impl Gossip {
             has_refused_layout: false,
             head_count: 0,
             staging: Staging::default(),
-            is_verifying: false,
+            job_count: 0,
             confirmed_tags: BTreeSet::new(),
             reported_omissions: BTreeSet::new(),
         }
@@ -134,7 +133,7 @@ pub(super) struct LinkSync {
     /// When the link last carried one of several pages, in either direction.
     pub(super) paged_at: Instant,
     held: VecDeque<HeldMessage>,
-    pub(super) unverified: Option<ReceivedChanges>,
+    pub(super) unverified: VecDeque<ReceivedChanges>,
 }
 
 /// A message that waits for authentication or a merge.
@@ -167,71 +166,21 @@ impl LinkSync {
     }
 }
 
-/// Merges the `changes` that an operator submits, then stores and spreads the new ones.
-///
-/// T12: changes are forced if the node's cluster file contains them.
-pub(crate) fn merge_submitted_changes(
-    context: &mut Context,
-    changes: &[SignedChange],
-    are_forced: bool,
-) -> MergeOutcome {
-    let admission = if are_forced { Admission::All } else { select_admission(context, None) };
-    let peer_time_ms = context.get_peer_time_ms();
-    let outcome = context.cluster.merge_submission_at(changes, peer_time_ms, admission);
-    publish_merge(context, outcome)
-}
-
-/// Merges the `changes` that arrived on `link_id`.
-///
-/// T10: anyone can open a link, so they are a submission until this node's own state approves
-/// the link's key. That includes a node that awaits its approval, since it spreads them later.
-pub(super) fn merge_peer_changes(
-    context: &mut Context,
-    link_id: LinkId,
-    changes: &[SignedChange],
-) -> MergeOutcome {
-    if !is_link_key_approved(context, link_id) {
-        let outcome = merge_submitted_changes(context, changes, false);
-        // A starting node can be so far behind that the approvals of all its peers have expired.
-        let is_late = |(_, error): &(_, _)| matches!(error, ChangeError::LateDelivery { .. });
-        let is_history = is_link_key_approved(context, link_id)
-            || (context.state != NodeState::Serving && outcome.refused.iter().any(is_late) && {
-                let mut state = context.cluster.clone();
-                state.merge_submission(changes);
-                is_link_key_approved_in(&state, context, link_id)
-            });
-        if !is_history {
-            return outcome;
-        }
+/// Logs, stores and spreads the changes that a merge has accepted.
+pub(super) fn publish_merge(context: &mut Context, report: &mut MergeReport) {
+    let accepted = &report.outcome.accepted;
+    if accepted.is_empty() {
+        return;
     }
-    let admission = select_admission(context, Some(link_id));
-    let outcome = context.cluster.merge_history(changes, admission);
-    publish_merge(context, outcome)
-}
-
-pub(super) fn is_link_key_approved(context: &Context, link_id: LinkId) -> bool {
-    is_link_key_approved_in(&context.cluster, context, link_id)
-}
-
-fn is_link_key_approved_in(state: &ClusterState, context: &Context, link_id: LinkId) -> bool {
-    let Some(link) = context.links.links.get(&link_id) else { return false };
-    let current = link.claim.and_then(|claim| state.get_current_incarnation(claim.node_id));
-    current.is_some_and(|(incarnation, _)| incarnation.public_key == link.public_key)
-}
-
-fn publish_merge(context: &mut Context, outcome: MergeOutcome) -> MergeOutcome {
-    if outcome.accepted.is_empty() {
-        return outcome;
+    for event in report.events.drain(..) {
+        context.record_event(event);
     }
-    for change in outcome.accepted.iter().filter(|change| !change.is_entry()) {
-        context.record_event(AuditEvent::from_change(change));
-    }
-    context.queue_changes(&outcome.accepted);
+    context.queue_changes(accepted);
     persist_cluster_state(context);
     update_tag(context);
-    add_reordered_tags(context, &outcome.accepted);
-    note_confirmations(context, &outcome.accepted);
-    let changes = if is_small(&outcome.accepted) { outcome.accepted.clone() } else { Vec::new() };
+    add_reordered_tags(context, &report.recent_digests);
+    note_confirmations(context, accepted);
+    let changes = if is_small(accepted) { accepted.clone() } else { Vec::new() };
     for link_id in select_gossip_links(context) {
         context.send_on_link(
             link_id,
@@ -239,7 +188,6 @@ fn publish_merge(context: &mut Context, outcome: MergeOutcome) -> MergeOutcome {
         );
     }
     apply_cluster_state(context);
-    outcome
 }
 
 fn note_confirmations(context: &mut Context, accepted: &[SignedChange]) {
@@ -321,9 +269,9 @@ fn update_tag(context: &mut Context) {
     context.gossip.past_tags.insert(context.gossip.tag);
 }
 
-fn add_reordered_tags(context: &mut Context, accepted: &[SignedChange]) {
+fn add_reordered_tags(context: &mut Context, accepted: &[ChangeDigest]) {
     let Gossip { recent_changes, past_tags, .. } = &mut context.gossip;
-    accepted.iter().for_each(|change| recent_changes.push_front(change.compute_digest()));
+    accepted.iter().for_each(|digest| recent_changes.push_front(*digest));
     recent_changes.truncate(RECENT_CHANGE_COUNT);
     for mask in 1..1 << recent_changes.len() {
         let subset = recent_changes.iter().enumerate().filter(|(bit, _)| mask >> bit & 1 == 1);

@@ -11,6 +11,7 @@ mod dial;
 mod erasure;
 mod gossip;
 mod input;
+mod merge;
 mod page;
 mod persistence;
 mod process;
@@ -30,14 +31,17 @@ use zeroize::Zeroizing;
 
 pub(crate) use connection::{broadcast_heartbeat, handle_link_opened, receive_frame, remove_link};
 pub(crate) use dial::record_dial_failure;
-pub(crate) use gossip::{Gossip, get_startup_status, handle_state_write, merge_submitted_changes};
+pub(crate) use gossip::{Gossip, get_startup_status, handle_state_write};
 pub(crate) use input::{LinkTimer, handle_timer, start_links};
+pub(crate) use merge::{ChangeSource, finish_merge, merge_changes, start_merge};
+pub use merge::{FinishedMerge, MergeJob, MergeReport, MergeStep};
 pub(crate) use process::ProcessKey;
 pub use process::ProcessProof;
 pub use pull::{PageHeader, PageRequest};
-pub(crate) use staging::{clone_upload_chain, list_staged_changes, stage_changes};
+pub use staging::{CheckedPage, PageChecker};
+pub(crate) use staging::{create_upload_checker, list_staged_changes, stage_page};
 pub use startup::StartQuorum;
-pub(crate) use verification::{ReceivedChanges, finish_verification};
+pub(crate) use verification::{ChangeResult, finish_verification};
 pub use voting::PendingVote;
 pub(crate) use voting::{VoteVersion, record_vote, release_vote};
 

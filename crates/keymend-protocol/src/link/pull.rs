@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::gossip::{is_link_key_approved, merge_peer_changes};
-use super::staging::StagedPages;
+use super::merge::{MergeReport, is_link_key_approved};
+use super::staging::{CheckedPage, StagedPages};
 use super::{HEARTBEAT_INTERVAL, LinkMessage};
 use crate::api::NodeState;
 use crate::cluster::{ChangeCursor, ChangeError, ChangePage, MergeOutcome, SignedChange};
@@ -51,6 +51,16 @@ pub(super) struct Transfer {
     has_refusal: bool,
 }
 
+/// A pull whose pages have all arrived. They are all that the peer knew at the local time `sent_us`,
+/// when its state had `tag`.
+#[derive(Clone, Copy)]
+pub(crate) struct PullEnd {
+    pub(super) tag: u64,
+    pub(super) sent_us: u64,
+    /// Whether a page contained a change that this node refused.
+    pub(super) has_refusal: bool,
+}
+
 /// Starts a pull, or requests again the page that a transfer has awaited for too long.
 pub(super) fn request_changes(context: &mut Context, link_id: LinkId) {
     let now = context.get_now();
@@ -93,47 +103,47 @@ pub(super) fn answer_page_request(context: &mut Context, link_id: LinkId, reques
     context.send_on_link(link_id, Message::Link(LinkMessage::Changes { page, changes }));
 }
 
-/// Handles an answer of a peer whose state has `tag`.
+/// Handles one of several pages of a peer whose state has `tag`. Returns all changes after the last.
 pub(super) fn handle_change_page(
     context: &mut Context,
     link_id: LinkId,
     tag: u64,
     PageHeader { sent_us, start, next }: PageHeader,
-    changes: &[SignedChange],
-) {
-    if start == ChangeCursor::FIRST && next.is_none() {
-        return finish_pull(context, link_id, tag, sent_us, changes, false);
-    }
+    page: CheckedPage,
+) -> Option<(Vec<SignedChange>, PullEnd)> {
     let (now, is_approved) = (context.get_now(), is_link_key_approved(context, link_id));
-    let Some(link) = context.links.links.get_mut(&link_id) else { return };
+    let link = context.links.links.get_mut(&link_id)?;
     let source = link.claim.filter(|_| is_approved).map(|claim| claim.node_id);
     let is_expected = match &link.sync.transfer {
         Some(transfer) => (transfer.sent_us, transfer.next) == (sent_us, start),
         None => start == ChangeCursor::FIRST && link.sync.is_waiting,
     };
     if !is_expected || next.is_some_and(|next| next <= start) {
-        return;
+        return None;
     }
     link.sync.paged_at = now;
     let (tag, mut pages, mut has_refusal) = match link.sync.transfer.take() {
         Some(transfer) => (transfer.tag, transfer.pages, transfer.has_refusal),
-        None => (tag, StagedPages::new(&context.cluster), false),
+        None => (tag, StagedPages::new(&page), false),
     };
+    let has_changes = page.has_changes;
     let Some(outcome) =
-        context.gossip.staging.add_page(&context.cluster, now, &mut pages, source, changes)
+        context.gossip.staging.add_page(&context.cluster, now, &mut pages, source, page)
     else {
-        return request_changes(context, link_id);
+        request_changes(context, link_id);
+        return None;
     };
     report_fork(context, link_id, &outcome);
     has_refusal |= !outcome.refused.is_empty();
     let Some(next) = next else {
-        return match context.gossip.staging.list_changes(&pages) {
-            Some(changes) => finish_pull(context, link_id, tag, sent_us, &changes, has_refusal),
-            None => request_changes(context, link_id),
-        };
+        let changes = context.gossip.staging.list_changes(&pages);
+        if changes.is_none() {
+            request_changes(context, link_id);
+        }
+        return Some((changes?, PullEnd { tag, sent_us, has_refusal }));
     };
     // While another link is ahead with the same changes, this one continues only on its timer.
-    let is_redundant = changes.iter().any(|change| !change.is_entry())
+    let is_redundant = has_changes
         && outcome.accepted.is_empty()
         && now - context.gossip.staging.progressed_at < HEARTBEAT_INTERVAL;
     let transfer = Transfer { sent_us, tag, next, requested_at: now, pages, has_refusal };
@@ -141,36 +151,26 @@ pub(super) fn handle_change_page(
     if !is_redundant {
         request_change_page(context, link_id, sent_us, next);
     }
+    None
 }
 
-/// Merges all that the peer knew at the local time `sent_us`, when its state had `tag`.
-fn finish_pull(
+/// Notes what the merge of a pull's changes has left unmerged.
+pub(super) fn finish_pull(
     context: &mut Context,
     link_id: LinkId,
-    tag: u64,
-    sent_us: u64,
-    changes: &[SignedChange],
-    mut has_refusal: bool,
+    PullEnd { tag, sent_us, mut has_refusal }: PullEnd,
+    MergeReport { outcome, uncommitted_layouts: layouts, .. }: MergeReport,
 ) {
-    let (mut has_deferred_replacement, mut uncommitted) = (false, BTreeSet::new());
-    if !changes.is_empty() {
-        let outcome = merge_peer_changes(context, link_id, changes);
-        report_fork(context, link_id, &outcome);
+    report_fork(context, link_id, &outcome);
+    let (is_approved, mut has_deferred_replacement) =
+        (is_link_key_approved(context, link_id), false);
+    for (_, error) in outcome.refused {
+        has_deferred_replacement |= error == ChangeError::TooFewPeers;
+        // T12: a peer keeps a forced change to itself, and that change is no restriction.
         // T9: history exceeds the limit of freezes only if a corrupt node has a stolen operator key.
-        let is_history = is_link_key_approved(context, link_id);
-        for (digest, error) in outcome.refused {
-            has_deferred_replacement |= error == ChangeError::TooFewPeers;
-            // T12: a peer keeps a forced change to itself, and that change is no restriction.
-            let is_uncommitted = error == ChangeError::Uncommitted;
-            uncommitted.extend(is_uncommitted.then_some(digest));
-            has_refusal |= !is_history || !(is_uncommitted || error == ChangeError::TooManyFreezes);
-        }
+        has_refusal |= !is_approved
+            || !matches!(error, ChangeError::Uncommitted | ChangeError::TooManyFreezes);
     }
-    let layouts = changes.iter().filter(|_| !uncommitted.is_empty());
-    let layouts = layouts
-        .filter(|signed| uncommitted.contains(&signed.compute_digest()) && signed.has_layout());
-    let layouts: Vec<_> = layouts.map(SignedChange::compute_digest).collect();
-    let is_approved = is_link_key_approved(context, link_id);
     let Some(link) = context.links.links.get_mut(&link_id) else { return };
     link.sync.has_open_request = link.sync.transfer.is_some();
     link.sync.has_deferred_replacement = has_deferred_replacement;

@@ -80,64 +80,124 @@ impl Drop for ByteCharge {
     }
 }
 
+/// Verifies a page on any thread.
+pub struct PageChecker {
+    cluster: ClusterState,
+    /// The genesis and the rotations of the node and of the earlier pages.
+    chain: ClusterState,
+}
+
+/// The changes of a page that the node lacks.
+pub struct CheckedPage {
+    /// The end of the operator chain before the page.
+    operator_link: ChangeDigest,
+    /// The genesis and the rotations after the page.
+    chain: ClusterState,
+    /// The valid changes, each with its operator if it is a freeze that no rotation lists.
+    valid: Vec<(ChangeDigest, SignedChange, Option<PublicKey>)>,
+    /// The entries and omitted changes, each with its error in case that they exceed their limit.
+    uncertified: Vec<(ChangeDigest, SignedChange, ChangeError)>,
+    refused: Vec<(ChangeDigest, ChangeError)>,
+    /// Whether the page had anything but entries.
+    pub(super) has_changes: bool,
+}
+
+impl PageChecker {
+    /// Returns the checker of a first page.
+    pub fn new(cluster: &ClusterState) -> Self {
+        Self { cluster: cluster.clone(), chain: cluster.copy_operator_changes() }
+    }
+
+    /// Returns the node's state.
+    pub fn get_cluster_state(&self) -> &ClusterState {
+        &self.cluster
+    }
+
+    /// Returns the operator chain under which the page must be valid.
+    pub fn clone_chain(&self) -> OperatorChain {
+        self.chain.clone_chain()
+    }
+
+    /// Verifies those of `changes` that the node lacks.
+    pub fn check_page(self, mut changes: Vec<SignedChange>) -> CheckedPage {
+        let Self { cluster, chain: mut state } = self;
+        let (operator_link, has_changes) =
+            (state.get_operator_link(), changes.iter().any(|change| !change.is_entry()));
+        changes.retain(|change| cluster.get_portable_change(&change.compute_digest()).is_none());
+        let entries: Vec<_> = changes.extract_if(.., |change| change.is_entry()).collect();
+        let MergeOutcome { accepted, refused } = state.merge_changes(&changes);
+        let (chain, mut errors) = (state.clone_chain(), BTreeMap::from_iter(refused));
+        let invalid_entry =
+            ChangeError::InvalidEntry("no operator has signed it, or it exceeds the limit");
+        errors.extend(entries.iter().map(|entry| (entry.compute_digest(), invalid_entry.clone())));
+        let (mut uncertified, mut refused) = (Vec::new(), Vec::new());
+        for change in changes.into_iter().chain(entries) {
+            let digest = change.compute_digest();
+            match errors.remove(&digest) {
+                Some(error) if chain.may_be_committed(&change) => {
+                    uncertified.push((digest, change, error))
+                }
+                Some(error) => refused.push((digest, error)),
+                None => {}
+            }
+        }
+        let describe_change = |change: SignedChange| {
+            let digest = change.compute_digest();
+            let freeze = change.parse_freeze().filter(|_| !state.is_carried(&digest));
+            (digest, change, freeze.map(|freeze| freeze.operator))
+        };
+        let valid = accepted.into_iter().map(describe_change).collect();
+        let chain = state.copy_operator_changes();
+        CheckedPage { operator_link, chain, valid, uncertified, refused, has_changes }
+    }
+}
+
+impl CheckedPage {
+    /// Returns the valid changes.
+    pub fn list_valid_changes(&self) -> impl Iterator<Item = &SignedChange> {
+        self.valid.iter().map(|(_, change, _)| change)
+    }
+}
+
 impl StagedPages {
-    pub(super) fn new(cluster: &ClusterState) -> Self {
+    pub(super) fn new(first_page: &CheckedPage) -> Self {
         let (digests, byte_count, uncertified, uncertified_bytes) = Default::default();
-        let operator_link = cluster.get_operator_link();
+        let operator_link = first_page.operator_link;
         Self { operator_link, digests, byte_count, uncertified, uncertified_bytes }
     }
 }
 
-impl Pool {
-    fn new(state: &ClusterState, now: Instant) -> Self {
-        let chain = state.get_operator_chain().iter();
-        let changes: Vec<_> = chain.map(|digest| state.get_changes()[digest].clone()).collect();
-        let chain = ClusterState::from_changes(state.get_cluster_id(), &changes)
-            .expect("the operator chain was verified before");
-        Self { chain, changes: BTreeMap::new(), freezes: BTreeMap::new(), used_at: now }
-    }
-}
-
 impl Staging {
-    /// Verifies `changes`, and adds the valid ones to `pages`. Returns `None` if those have expired.
+    /// Adds `page` to `pages`. Returns `None` if those have expired, or precede a rotation of the node.
     ///
-    /// `source` is the approved peer that sent them. All other senders count as one source.
+    /// `source` is the approved peer that sent it. All other senders count as one source.
     pub(super) fn add_page(
         &mut self,
         cluster: &ClusterState,
         now: Instant,
         pages: &mut StagedPages,
         source: Option<NodeId>,
-        changes: &[SignedChange],
+        page: CheckedPage,
     ) -> Option<MergeOutcome> {
+        let CheckedPage { operator_link, chain, valid, uncertified, refused, .. } = page;
         self.expire_pages(cluster, now);
-        if pages.operator_link == cluster.get_operator_link() {
-            self.pools.entry(pages.operator_link).or_insert_with(|| Pool::new(cluster, now));
+        if operator_link != pages.operator_link
+            || !chain.get_operator_chain().starts_with(cluster.get_operator_chain())
+        {
+            return None;
         }
-        let pool = self.pools.get(&pages.operator_link)?;
-        let mut missing = changes.to_vec();
-        missing.retain(|change| cluster.get_portable_change(&change.compute_digest()).is_none());
-        let entries: Vec<_> = missing.extract_if(.., |change| change.is_entry()).collect();
-        let mut state = pool.chain.clone();
-        let mut outcome = state.merge_changes(&missing);
-        pages.operator_link = state.get_operator_link();
-        let pool = self.pools.entry(pages.operator_link).or_insert_with(|| Pool::new(&state, now));
+        pages.operator_link = chain.get_operator_link();
+        let (changes, freezes) = Default::default();
+        let pool = Pool { chain, changes, freezes, used_at: now };
+        let pool = self.pools.entry(pages.operator_link).or_insert(pool);
         pool.used_at = now;
-        let (chain, mut errors) =
-            (state.clone_chain(), BTreeMap::from_iter(outcome.refused.drain(..)));
-        let invalid_entry =
-            ChangeError::InvalidEntry("no operator has signed it, or it exceeds the limit");
-        errors.extend(entries.iter().map(|entry| (entry.compute_digest(), invalid_entry.clone())));
-        for change in missing.into_iter().chain(entries) {
-            let digest = change.compute_digest();
-            let Some(error) = errors.remove(&digest) else { continue };
+        let mut outcome = MergeOutcome { accepted: Vec::new(), refused };
+        for (digest, change, error) in uncertified {
             let ByteCharge { total, byte_count } = &mut pages.uncertified_bytes;
             if *byte_count == 0 {
                 total.clone_from(self.uncertified_totals.entry(source).or_default());
             }
-            if total.load(Ordering::Relaxed) < MAX_UNCERTIFIED_BYTES
-                && chain.may_be_committed(&change)
-            {
+            if total.load(Ordering::Relaxed) < MAX_UNCERTIFIED_BYTES {
                 let length = postcard::serialized_size(&change).unwrap_or(MAX_UNCERTIFIED_BYTES);
                 *byte_count += length;
                 total.fetch_add(length, Ordering::Relaxed);
@@ -151,24 +211,24 @@ impl Staging {
         }
         let max_freeze_count =
             MAX_FREEZES_PER_OPERATOR * cluster.get_nodes().len() + MAX_LIFTED_FREEZE_COUNT;
-        outcome.accepted.retain(|change| {
-            let digest = change.compute_digest();
-            if let Some(freeze) = change.parse_freeze()
-                && !state.is_carried(&digest)
+        for (digest, change, freezing_operator) in valid {
+            if let Some(operator) = freezing_operator
                 && !pool.changes.contains_key(&digest)
             {
-                let digests = pool.freezes.entry((freeze.operator, source)).or_default();
+                let digests = pool.freezes.entry((operator, source)).or_default();
                 if digests.len() >= max_freeze_count {
                     outcome.refused.push((digest, ChangeError::TooManyFreezes));
-                    return false;
+                    continue;
                 }
                 digests.push(digest);
             }
             if pages.digests.insert(digest) {
                 pages.byte_count += change.body.len();
             }
-            pool.changes.insert(digest, change.clone()).is_none()
-        });
+            if pool.changes.insert(digest, change.clone()).is_none() {
+                outcome.accepted.push(change);
+            }
+        }
         if !outcome.accepted.is_empty() {
             self.progressed_at = now;
         }
@@ -187,9 +247,14 @@ impl Staging {
             .collect()
     }
 
-    /// Returns the operator chain under which the page after `pages` must be valid.
-    pub(super) fn clone_chain(&self, pages: &StagedPages) -> Option<OperatorChain> {
-        self.pools.get(&pages.operator_link).map(|pool| pool.chain.clone_chain())
+    /// Returns the checker of the page after `pages`, unless they have expired.
+    pub(super) fn create_checker(
+        &self,
+        cluster: &ClusterState,
+        pages: &StagedPages,
+    ) -> Option<PageChecker> {
+        let pool = self.pools.get(&pages.operator_link)?;
+        Some(PageChecker { cluster: cluster.clone(), chain: pool.chain.clone() })
     }
 
     /// A rotation that the node has applied meanwhile decides which changes are valid.
@@ -202,19 +267,19 @@ impl Staging {
     }
 }
 
-pub(crate) fn stage_changes(
+pub(crate) fn stage_page(
     context: &mut Context,
     upload_id: Option<u64>,
-    changes: &[SignedChange],
+    page: CheckedPage,
 ) -> Result<(u64, MergeOutcome), RequestError> {
     let (now, staging) = (context.get_now(), &mut context.gossip.staging);
     let (upload_id, mut pages) = match upload_id {
         None | Some(EMPTY_UPLOAD_ID) => {
-            (context.rng.random_range(1..=u32::MAX).into(), StagedPages::new(&context.cluster))
+            (context.rng.random_range(1..=u32::MAX).into(), StagedPages::new(&page))
         }
         Some(id) => (id, staging.uploads.remove(&id).ok_or_else(|| reject_upload(id))?.0),
     };
-    let outcome = (staging.add_page(&context.cluster, now, &mut pages, None, changes))
+    let outcome = (staging.add_page(&context.cluster, now, &mut pages, None, page))
         .ok_or_else(|| reject_upload(upload_id))?;
     if pages.digests.is_empty() && pages.uncertified.is_empty() {
         return Ok((EMPTY_UPLOAD_ID, outcome));
@@ -227,16 +292,19 @@ pub(crate) fn stage_changes(
     Ok((upload_id, outcome))
 }
 
-pub(crate) fn clone_upload_chain(
+pub(crate) fn create_upload_checker(
     context: &Context,
     upload_id: Option<u64>,
-) -> Result<OperatorChain, RequestError> {
+) -> Result<PageChecker, RequestError> {
     let Some(id) = upload_id.filter(|id| *id != EMPTY_UPLOAD_ID) else {
-        return Ok(context.cluster.clone_chain());
+        return Ok(PageChecker::new(&context.cluster));
     };
     let staging = &context.gossip.staging;
-    (staging.uploads.get(&id).and_then(|(pages, _)| staging.clone_chain(pages)))
-        .ok_or_else(|| reject_upload(id))
+    (staging
+        .uploads
+        .get(&id)
+        .and_then(|(pages, _)| staging.create_checker(&context.cluster, pages)))
+    .ok_or_else(|| reject_upload(id))
 }
 
 pub(crate) fn list_staged_changes(

@@ -32,7 +32,7 @@ pub struct Disk {
 
 impl Disk {
     pub(super) fn load_cluster_state(&self, cluster_id: ClusterId) -> ClusterState {
-        ClusterState::from_stored_changes(cluster_id, &self.changes)
+        ClusterState::from_stored_changes(cluster_id, &self.changes, false)
             .expect("stored changes are valid")
     }
 

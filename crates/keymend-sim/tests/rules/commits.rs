@@ -73,14 +73,14 @@ fn submit_to_all(cluster: &mut Cluster, change: &SignedChange) {
     }
 }
 
-fn create_submitter(cluster: &Cluster, change: &SignedChange, reachable: &[u32]) -> Submitter {
+pub fn create_submitter(cluster: &Cluster, change: &SignedChange, reachable: &[u32]) -> Submitter {
     let mut submitter = cluster.create_submitter(vec![change.clone()]);
     submitter.reachable = list_ids(reachable.iter().copied());
     submitter
 }
 
 /// Runs `submitter` until it is about to send the request of `phase`, and returns that request.
-fn run_until_phase(
+pub fn run_until_phase(
     cluster: &mut Cluster,
     submitter: &mut Submitter,
     phase: VotePhase,

@@ -592,7 +592,7 @@ fn uploaded_page_adds_no_rotation_without_the_new_quorum_to_a_pull() {
     }
     let mut old_form = SignedChange::encode_change(None, &rotation);
     cluster.get_operator_keys().iter().for_each(|key| old_form.add_approval(key));
-    cluster.with_node(puller, |node| node.stage_changes(None, &[old_form])).unwrap();
+    cluster.with_node(puller, |node| stage_changes(node, None, &[old_form]));
     cluster.heal_partitions();
     cluster.run_for(30 * SECOND);
     let expected = cluster.get_cluster_state().get_digest();

@@ -22,6 +22,7 @@ mod key_statuses;
 mod limits;
 mod links;
 mod listing_liveness;
+mod long_merges;
 mod lying_peers;
 mod mixed_backups;
 mod moves;

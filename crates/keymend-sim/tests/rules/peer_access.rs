@@ -52,7 +52,7 @@ fn unfinished_transfer_keeps_a_bounded_number_of_freezes() {
     let (mut cluster, _, _, [node_id, ..]) = start_with_key(5);
     let freezes = [sign_freezes(&cluster, 0, 6000), sign_freezes(&cluster, 1, 1)].concat();
     let staged = cluster.with_node(node_id, |node| {
-        let stage_page = |upload_id, page| Some(node.stage_changes(upload_id, page).unwrap().0);
+        let stage_page = |upload_id, page| Some(stage_changes(node, upload_id, page).0);
         let upload_id = freezes.chunks(200).fold(None, stage_page);
         node.list_staged_changes(upload_id.unwrap()).unwrap()
     });

@@ -144,8 +144,8 @@ fn approve_move_rate(cluster: &Cluster, sequence: u64) -> SignedChange {
 /// Sends one page that is not the last of its upload, and returns the `upload_id`.
 fn upload_page(cluster: &mut Cluster, upload_id: Option<u64>, change: &SignedChange) -> u64 {
     let changes = std::slice::from_ref(change);
-    let result = cluster.with_node(NodeId(1), |node| node.stage_changes(upload_id, changes));
-    let (upload_id, outcome) = result.unwrap();
+    let (upload_id, outcome) =
+        cluster.with_node(NodeId(1), |node| stage_changes(node, upload_id, changes));
     assert_eq!(outcome.refused, []);
     upload_id
 }

@@ -136,3 +136,13 @@ pub fn create_range_request(helpers: Vec<NodeId>) -> RepairMessage {
     let keys = KeyRange { first: 0, last: u32::MAX, ..KeyRange::default() };
     RepairMessage::RangeRequest(RangeRequest { range_id: 0, keys, helpers }.into())
 }
+
+/// Verifies and stages one page of an upload, as the HTTP route does.
+pub fn stage_changes(
+    node: &mut keymend_protocol::Node,
+    upload_id: Option<u64>,
+    changes: &[keymend_protocol::cluster::SignedChange],
+) -> (u64, keymend_protocol::cluster::MergeOutcome) {
+    let page = node.create_upload_checker(upload_id).unwrap().check_page(changes.to_vec());
+    node.stage_page(upload_id, page).unwrap()
+}

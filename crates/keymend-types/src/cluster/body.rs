@@ -73,7 +73,8 @@ impl Change {
     pub fn get_min_versions(&self) -> MinVersions {
         let parse_version = |text| Version::parse(text).expect("the constant is a version");
         let records = self.get_records();
-        let node = records.iter().filter_map(Record::get_min_node_version).map(parse_version).max();
+        let node = records.iter().filter_map(Record::get_min_node_version).map(parse_version);
+        let node = node.chain(self.find_cluster_version().cloned()).max();
         let has_weights =
             |record: &Record| matches!(record, Record::Layout(layout) if layout.has_weights());
         let client = parse_version(match records.iter().any(has_weights) {
@@ -81,6 +82,14 @@ impl Change {
             false => FIRST_HEADER_VERSION,
         });
         MinVersions { node: node.unwrap_or_else(|| client.clone()), client }
+    }
+
+    /// C4: returns the release whose upgrade this change finalizes.
+    pub fn find_cluster_version(&self) -> Option<&Version> {
+        self.get_records().iter().find_map(|record| match record {
+            Record::ClusterVersion(version) => Some(version),
+            _ => None,
+        })
     }
 }
 
@@ -93,7 +102,7 @@ impl Record {
             Self::RetirementTarget(_) => Some(RETIREMENT_TARGET_VERSION),
             Self::CarriedRestriction(_) => Some(CARRIED_RESTRICTION_VERSION),
             Self::Layout(layout) if layout.has_weights() => Some(CELL_WEIGHT_VERSION),
-            Self::OverrideLock(_) => Some(LOG_VERSION),
+            Self::OverrideLock(_) | Self::ClusterVersion(_) => Some(LOG_VERSION),
             Self::Annotation(_) | Self::CancelImport(_) => Some(ANNOTATION_VERSION),
             Self::Import(_) | Self::RecoverySet(_) => Some(TRANSFER_VERSION),
             Self::Client(client) => {

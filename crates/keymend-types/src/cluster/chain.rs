@@ -11,6 +11,8 @@ use crate::{ChangeDigest, ClusterId};
 pub struct OperatorChain {
     pub(super) digests: Vec<ChangeDigest>,
     pub(super) links: Vec<Arc<OperatorLink>>,
+    /// Set only while a node loads what it has verified before.
+    pub(super) skips_signatures: bool,
 }
 
 /// The genesis or a rotation.
@@ -85,7 +87,7 @@ impl OperatorChain {
             requires_new_quorum: has_header,
             requires_header: has_header,
         };
-        Ok(Self { digests: vec![digest], links: vec![Arc::new(link)] })
+        Ok(Self { digests: vec![digest], links: vec![Arc::new(link)], skips_signatures: false })
     }
 
     pub(super) fn get_cluster_id(&self) -> ClusterId {
@@ -127,6 +129,9 @@ impl OperatorChain {
 
     /// Checks that a present or retired operator has signed the round of the entry `signed`.
     pub(super) fn verify_attempt(&self, signed: &SignedChange) -> Result<(), ChangeError> {
+        if self.skips_signatures {
+            return Ok(());
+        }
         let operator = signed.get_verified_submission().map(|submission| submission.operator);
         let is_signed = operator.is_some_and(|operator| {
             self.links.iter().any(|link| link.operators.get_keys().contains(&operator))
@@ -194,6 +199,14 @@ impl OperatorChain {
         let link = self.get_newest_link();
         let Change::Rotation { previous, operators, carried, requires_new_quorum, .. } = change
         else {
+            // Only the link that a header names can have authorized that change.
+            if self.skips_signatures
+                && signed
+                    .parse_header()?
+                    .is_some_and(|header| header.operator_link == Some(link.digest))
+            {
+                return Ok(());
+            }
             return filter_error(link.authorize_change(digest, signed));
         };
         // T6: the chain never forks.

@@ -57,6 +57,7 @@ impl ClusterState {
             | Record::AcceptKeyRisk(_)
             | Record::Annotation(_)
             | Record::CancelImport(_)
+            | Record::ClusterVersion(_)
             | Record::Adopt(_)
             | Record::AdoptedHeader(_)
             | Record::Lift(_)

@@ -16,6 +16,7 @@ mod proposal;
 mod record;
 mod restriction;
 mod retirement;
+mod shared_map;
 mod state;
 mod subject;
 mod submission;
@@ -45,4 +46,5 @@ pub use record::{
     ClientRecord, Grant, Incarnation, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord,
     OperatorName, Permission, Record, RetirementTarget, StateConfirmation,
 };
+pub use shared_map::SharedMap;
 pub use state::{ClusterState, MergeOutcome};

@@ -10,10 +10,6 @@ use crate::{ChangeDigest, ParseError};
 
 /// The JSON length of an approval, rounded up.
 const APPROVAL_LENGTH: usize = 224;
-/// A smaller state is copied faster than a change is verified.
-const MIN_INCREMENTAL_COUNT: usize = 1000;
-/// More changes take longer to verify than a large state takes to copy.
-const MAX_INCREMENTAL_BYTES: usize = 64 * 1024;
 const LOG_CURSOR_PREFIX: &str = "log-";
 
 /// A position among the changes. The operator chain comes first, so that a receiver can verify
@@ -69,30 +65,6 @@ pub struct ChangePage {
 type Item<'a> = (ChangeCursor, ChangeDigest, &'a SignedChange);
 
 impl ClusterState {
-    /// Turns this earlier copy of `newer` into a current one, except for its vote record. In a large
-    /// state, the time depends only on the changes since the copy.
-    pub fn update_copy(&mut self, newer: &Self) {
-        // T6: which changes a rotation leaves as omitted ones depends on their order of arrival.
-        if self.changes.len() >= MIN_INCREMENTAL_COUNT
-            && self.get_operator_link() == newer.get_operator_link()
-        {
-            let is_missing = |digest: &_| self.get_portable_change(digest).is_none();
-            let range = (ChangeCursor::FIRST, None);
-            let page = newer.read_log_page(
-                &self.list_checkpoints(),
-                range,
-                MAX_INCREMENTAL_BYTES,
-                is_missing,
-            );
-            if page.next.is_none() {
-                self.merge_changes(&page.changes);
-            }
-        }
-        if self.get_digest() != newer.get_digest() {
-            self.clone_from(newer);
-        }
-    }
-
     /// Returns the valid changes from `start` up to `end` for which `is_missing` holds, without the log.
     ///
     /// The page has at most `max_bytes`, unless it consists of one larger change.
@@ -123,7 +95,7 @@ impl ClusterState {
             ChangeCursor::Log(offset) => known_count.max(offset as usize),
             _ => known_count,
         };
-        let log = self.log.get_items().iter().enumerate().skip(first_offset);
+        let log = self.log.scan_items(first_offset);
         let log = log.filter(|(_, digest)| !self.get_operator_chain().contains(digest));
         let log = log.filter_map(|(offset, digest)| {
             Some((ChangeCursor::Log(offset as u32), *digest, self.get_portable_change(digest)?))

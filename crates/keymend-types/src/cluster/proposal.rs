@@ -9,7 +9,7 @@ use super::{
     KeyStatusRecord, Member, MoveRate, NodeRecord, OperatorName, OperatorSet, Record, SignedChange,
     plan_layout,
 };
-use crate::{ClusterId, KeyId, NodeId};
+use crate::{BASE_VERSION, ClusterId, KeyId, NodeId, VERSION};
 
 /// T10: the time within which a proposal must be submitted, unless its proposer chooses another.
 pub const DEFAULT_PROPOSAL_LIFETIME: Duration = Duration::from_hours(7 * 24);
@@ -28,7 +28,11 @@ impl ClusterState {
     /// Returns the state of a new cluster. `nonce` separates clusters with the same `operators`.
     pub fn create_cluster(nonce: [u8; 16], operators: OperatorSet) -> Self {
         let change = Change::Genesis { nonce, operators };
-        let min_versions = change.get_min_versions();
+        let mut min_versions = change.get_min_versions();
+        // C4: a new cluster has no earlier release to return to.
+        if *VERSION > *BASE_VERSION {
+            min_versions.node = VERSION.clone();
+        }
         let header = ChangeHeader { min_versions, operator_link: None, expires_at_ms: 0 };
         let genesis = SignedChange::encode_change(Some(&header), &change);
         Self::from_changes(ClusterId(genesis.compute_digest().0), &[genesis])

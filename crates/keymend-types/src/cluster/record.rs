@@ -62,6 +62,8 @@ pub enum Record {
     Annotation(super::Annotation),
     /// Ends an import before its expiry (I3).
     CancelImport(crate::ImportId),
+    /// Lets nodes write the formats of this release, and ends the rollback to earlier ones (C4).
+    ClusterVersion(crate::Version),
 }
 
 /// States that no key of the layouts up to `retired` awaited a move to `target`.

@@ -3,11 +3,12 @@
 //! One that was made from an outdated cluster file can have a lower sequence number than a grant or an
 //! enabling. It then counts as if it had been proposed after that record, so no clock orders anything.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use keymend_crypto::identity::PublicKey;
 
 use super::log::{Log, LogPosition};
+use super::shared_map::{MutableMap, SharedMap};
 use super::view::RecordView;
 use super::{ClientRecord, KeyStatus, KeyStatusRecord, RESTRICTION_STEP, Record};
 use crate::{ChangeDigest, KeyId};
@@ -38,7 +39,7 @@ enum Effect {
 /// The records of clients and key statuses in the valid changes.
 #[derive(Clone, Debug, Default)]
 pub(super) struct RestrictionTable {
-    histories: BTreeMap<Subject, Vec<RankedRecord>>,
+    histories: SharedMap<Subject, Vec<RankedRecord>>,
     /// The subjects with a new record or position.
     changed_subjects: BTreeSet<Subject>,
 }
@@ -61,7 +62,10 @@ impl RestrictionTable {
                 _ => Effect::Permit,
             };
             let ranked = RankedRecord { changes, sequence, effect };
-            self.histories.entry(subject).or_default().push(ranked);
+            match self.histories.get_mut(&subject) {
+                Some(history) => history.push(ranked),
+                None => self.histories.insert_value(subject, vec![ranked]),
+            }
             self.changed_subjects.insert(subject);
         }
     }
@@ -102,7 +106,8 @@ impl RecordView {
     /// Merges a restriction with a higher sequence number for each outranked one.
     pub(super) fn raise_restrictions(&mut self, log: &Log) {
         for subject in std::mem::take(&mut self.restrictions.changed_subjects) {
-            let history = self.restrictions.histories.get(&subject);
+            let history =
+                self.restrictions.histories.get(&subject).filter(|records| records.len() > 1);
             let Some(sequence) = history.and_then(|history| compute_raised_sequence(history, log))
             else {
                 continue;

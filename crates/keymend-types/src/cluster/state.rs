@@ -8,6 +8,7 @@ use keymend_crypto::identity::PublicKey;
 
 use super::chain::ParsedChange;
 use super::log::Log;
+use super::shared_map::{MutableMap, SharedMap};
 use super::subject::{SubjectMap, SubjectRecord};
 use super::submission::Submission;
 use super::view::RecordView;
@@ -18,19 +19,28 @@ use super::{
 };
 use crate::encoding::hash_parts;
 use crate::transfer::{Import, RecoverySet};
-use crate::{ChangeDigest, ClusterId, IncarnationDigest, KeyId, NodeId, StateDigest};
+use crate::{
+    BASE_VERSION, ChangeDigest, ClusterId, IncarnationDigest, KeyId, NodeId, StateDigest, Version,
+};
 
 /// Applies until the operators sign a [`MoveRate`].
 const DEFAULT_MOVE_RATE: MoveRate = MoveRate { sequence: 0, keys_per_second: 50 };
 
-/// Verified changes and the records that result from them.
+/// A merge of this many signatures takes about 3 ms. A certificate has at most 39.
+const MAX_QUICK_SIGNATURE_COUNT: usize = 64;
+/// A merge of this many bytes takes about 1 ms.
+const MAX_QUICK_BYTES: usize = 32 * 1024;
+/// The records of this many changes are derived again in about 2 ms.
+const MAX_QUICK_REBUILD_COUNT: usize = 256;
+
+/// Verified changes and the records that result from them. A clone shares the history.
 ///
 /// The valid changes do not depend on the order of arrival, so a fork of the log merges. The omitted
 /// changes are the committed ones, and those that arrived before the rotation that omits them (T6).
 #[derive(Clone, Debug)]
 pub struct ClusterState {
     digest: StateDigest,
-    pub(super) changes: BTreeMap<ChangeDigest, SignedChange>,
+    pub(super) changes: SharedMap<ChangeDigest, SignedChange>,
     pub(super) log: Log,
     pub(super) vote_record: Option<VoteRecord>,
     pub(super) chain: OperatorChain,
@@ -59,17 +69,20 @@ impl ClusterState {
         cluster_id: ClusterId,
         changes: &[SignedChange],
     ) -> Result<Self, ChangeError> {
-        let (state, mut refused) = Self::merge_with_genesis(cluster_id, changes)?;
+        let (state, mut refused) = Self::merge_with_genesis(cluster_id, changes, false)?;
         refused.retain(|(signed, _)| signed.get_min_versions().find_node_upgrade().is_none());
         refused.pop().map_or(Ok(state), |(_, error)| Err(error))
     }
 
     /// Builds the state from the result of [`Self::list_stored_changes`], on a node's own disk.
+    ///
+    /// `are_verified` skips the operators' signatures, so the node must have authenticated that file.
     pub fn from_stored_changes(
         cluster_id: ClusterId,
         changes: &[SignedChange],
+        are_verified: bool,
     ) -> Result<Self, ChangeError> {
-        let (mut state, refused) = Self::merge_with_genesis(cluster_id, changes)?;
+        let (mut state, refused) = Self::merge_with_genesis(cluster_id, changes, are_verified)?;
         state.restore_vote_record(changes)?;
         for (signed, error) in refused {
             let digest = signed.compute_digest();
@@ -145,24 +158,17 @@ impl ClusterState {
     fn merge_with_genesis(
         cluster_id: ClusterId,
         changes: &[SignedChange],
+        are_verified: bool,
     ) -> Result<(Self, Vec<Refusal<'_>>), ChangeError> {
         let digest = ChangeDigest(cluster_id.0);
         let genesis = changes
             .iter()
             .find(|change| change.compute_digest() == digest)
             .ok_or(ChangeError::MissingGenesis)?;
-        let mut state = Self {
-            digest: StateDigest([0; 16]),
-            changes: BTreeMap::from([(digest, genesis.clone())]),
-            chain: OperatorChain::from_genesis(genesis)?,
-            min_versions: genesis.get_min_versions(),
-            records: RecordView::default(),
-            omitted: BTreeMap::new(),
-            log: Log::default(),
-            vote_record: None,
-        };
-        state.log.uncommitted.insert(digest);
-        let mut errors = BTreeMap::from_iter(state.merge_changes(changes).refused);
+        let mut state = Self::from_chain(OperatorChain::from_genesis(genesis)?, |_| genesis);
+        state.min_versions = genesis.get_min_versions();
+        let mut errors =
+            BTreeMap::from_iter(state.merge_stored_changes(changes, are_verified).refused);
         // The peers supply a refused entry again, if it is certified.
         let changes =
             changes.iter().filter(|signed| !signed.is_entry() && !signed.is_vote_record());
@@ -170,6 +176,62 @@ impl ClusterState {
             errors.remove(&signed.compute_digest()).map(|error| (signed, error))
         });
         Ok((state, refused.collect()))
+    }
+
+    fn from_chain<'a>(
+        chain: OperatorChain,
+        get_change: impl Fn(&ChangeDigest) -> &'a SignedChange,
+    ) -> Self {
+        let mut state = Self {
+            digest: StateDigest([0; 16]),
+            changes: SharedMap::default(),
+            chain,
+            min_versions: MinVersions::default(),
+            records: RecordView::default(),
+            omitted: BTreeMap::new(),
+            log: Log::default(),
+            vote_record: None,
+        };
+        for digest in &state.chain.digests {
+            state.changes.insert_value(*digest, get_change(digest).clone());
+            state.log.uncommitted.insert(*digest);
+        }
+        state.digest = state.compute_digest_without(&[]);
+        state
+    }
+
+    /// Returns a state with only the genesis and the rotations, which verifies other changes.
+    pub fn copy_operator_changes(&self) -> Self {
+        Self::from_chain(self.chain.clone(), |digest| &self.changes[digest])
+    }
+
+    /// Like [`Self::merge_changes`], with `are_verified` as in [`Self::from_stored_changes`].
+    pub fn merge_stored_changes(
+        &mut self,
+        changes: &[SignedChange],
+        are_verified: bool,
+    ) -> MergeOutcome {
+        self.chain.skips_signatures = are_verified;
+        let outcome = self.merge_changes(changes);
+        self.chain.skips_signatures = false;
+        outcome
+    }
+
+    /// Returns whether a merge of `changes` is expected to take under 5 ms.
+    pub fn is_merge_quick(&self, changes: &[SignedChange]) -> bool {
+        // A decision on an omitted change derives all records again, and so does each branch of a fork.
+        let may_rebuild =
+            !self.records.omitted_changes.is_empty() || self.get_log_heads().len() > 1;
+        let signature_count: usize = changes.iter().map(|signed| signed.approvals.len() + 1).sum();
+        signature_count <= MAX_QUICK_SIGNATURE_COUNT
+            && changes.iter().map(|signed| signed.body.len()).sum::<usize>() <= MAX_QUICK_BYTES
+            && !(may_rebuild && self.changes.len() > MAX_QUICK_REBUILD_COUNT)
+    }
+
+    /// Exchanges everything but the vote record with `other`.
+    pub fn swap_changes(&mut self, other: &mut Self) {
+        std::mem::swap(self, other);
+        std::mem::swap(&mut self.vote_record, &mut other.vote_record);
     }
 
     /// Verifies and applies the new ones among `changes`, in any order. They may be of any age.
@@ -301,7 +363,7 @@ impl ClusterState {
     pub(super) fn insert_change(&mut self, digest: ChangeDigest, signed: &SignedChange) {
         self.min_versions.raise_to(signed.get_min_versions());
         self.omitted.remove(&digest);
-        self.changes.insert(digest, signed.clone());
+        self.changes.insert_value(digest, signed.clone());
         if !self.is_committed(&digest) {
             self.log.uncommitted.insert(digest);
         }
@@ -310,28 +372,34 @@ impl ClusterState {
     /// T6: retired operators authorize only the changes that the rotation carries forward.
     pub(super) fn rotate_operators(&mut self, chain: OperatorChain) {
         let link = chain.get_newest_link();
-        let is_omitted = |digest: &ChangeDigest, signed: &mut SignedChange| {
+        let is_omitted = |(digest, signed): &(&ChangeDigest, &SignedChange)| {
             !chain.digests.contains(digest) && link.authorize_change(digest, signed).is_err()
         };
-        self.omitted.extend(self.changes.extract_if(.., is_omitted));
-        self.log.uncommitted.retain(|digest| self.changes.contains_key(digest));
+        let omitted = self.changes.iter().filter(is_omitted);
+        let omitted: Vec<_> = omitted.map(|(digest, signed)| (*digest, signed.clone())).collect();
         self.chain = chain;
-        self.rebuild_records();
+        if !omitted.is_empty() {
+            omitted.iter().for_each(|(digest, _)| self.changes.remove(digest));
+            self.omitted.extend(omitted);
+            self.log.uncommitted.retain(|digest| self.changes.contains_key(digest));
+            self.rebuild_records();
+        }
     }
 
     pub(super) fn rebuild_records(&mut self) {
         (self.records, self.min_versions) = Default::default();
-        for (changes, is_omitted) in [(&self.changes, false), (&self.omitted, true)] {
-            for (digest, signed) in changes {
-                if is_omitted && self.records.resolved_changes.contains(digest) {
-                    continue;
-                }
-                // C1: an omitted change still forbids, also with what this release does not know.
-                self.min_versions.raise_to(signed.get_min_versions());
-                if let Ok(Change::Records { records, .. }) = signed.parse_body() {
-                    (self.records.apply_records(*digest, records, is_omitted))
-                        .expect("these records were applied before");
-                }
+        let valid = self.changes.iter().map(|change| (change, false));
+        for ((digest, signed), is_omitted) in
+            valid.chain(self.omitted.iter().map(|change| (change, true)))
+        {
+            if is_omitted && self.records.resolved_changes.contains(digest) {
+                continue;
+            }
+            // C1: an omitted change still forbids, also with what this release does not know.
+            self.min_versions.raise_to(signed.get_min_versions());
+            if let Ok(Change::Records { records, .. }) = signed.parse_body() {
+                (self.records.apply_records(*digest, records, is_omitted))
+                    .expect("these records were applied before");
             }
         }
     }
@@ -358,6 +426,11 @@ impl ClusterState {
         &self.min_versions
     }
 
+    /// C4: returns the oldest release that may run in this cluster. Nodes store nothing that it cannot read.
+    pub fn get_cluster_version(&self) -> Version {
+        (&self.min_versions.node).max(&BASE_VERSION).clone()
+    }
+
     /// T10: returns whether an approved proposal of an earlier release would still take effect.
     pub fn accepts_old_proposals(&self) -> bool {
         !self.chain.get_newest_link().requires_header
@@ -374,7 +447,7 @@ impl ClusterState {
     }
 
     /// Returns every valid change.
-    pub fn get_changes(&self) -> &BTreeMap<ChangeDigest, SignedChange> {
+    pub fn get_changes(&self) -> &SharedMap<ChangeDigest, SignedChange> {
         &self.changes
     }
 
@@ -487,7 +560,7 @@ impl ClusterState {
     }
 
     /// Returns the newest record of every client, revoked ones included.
-    pub fn get_clients(&self) -> &BTreeMap<PublicKey, ClientRecord> {
+    pub fn get_clients(&self) -> &SharedMap<PublicKey, ClientRecord> {
         &self.records.clients.values
     }
 
@@ -498,7 +571,7 @@ impl ClusterState {
     }
 
     /// Returns the newest record of every key whose status was ever set.
-    pub fn get_key_statuses(&self) -> &BTreeMap<KeyId, KeyStatusRecord> {
+    pub fn get_key_statuses(&self) -> &SharedMap<KeyId, KeyStatusRecord> {
         &self.records.key_statuses.values
     }
 

@@ -6,8 +6,8 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
+use super::shared_map::{MutableMap, SharedMap};
 use super::{ClientRecord, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord, OperatorName};
 use crate::transfer::RecoverySet;
 
@@ -102,39 +102,32 @@ impl SubjectRecord for KeyStatusRecord {
 
 /// The records of one type, by subject.
 #[derive(Clone, Debug)]
-pub(super) struct SubjectMap<S, R> {
+pub(super) struct SubjectMap<S, R, M = SharedMap<S, R>> {
     /// The merged valid records. The omitted ones count only after [`Self::restrict_values`].
-    pub(super) values: BTreeMap<S, R>,
+    pub(super) values: M,
     /// The records of the omitted changes that are neither adopted nor lifted.
     pub(super) omitted: BTreeMap<S, Vec<R>>,
 }
 
-impl<S, R> Default for SubjectMap<S, R> {
+impl<S, R, M: Default> Default for SubjectMap<S, R, M> {
     fn default() -> Self {
-        Self { values: BTreeMap::new(), omitted: BTreeMap::new() }
+        Self { values: M::default(), omitted: BTreeMap::new() }
     }
 }
 
-impl<S: Ord, R: SubjectRecord> SubjectMap<S, R> {
+impl<S: Ord, R: SubjectRecord, M: MutableMap<S, R>> SubjectMap<S, R, M> {
     pub(super) fn insert_record(&mut self, subject: S, record: R, is_omitted: bool) {
         if is_omitted {
             return self.omitted.entry(subject).or_default().push(record);
         }
-        match self.values.entry(subject) {
-            Entry::Occupied(entry) => entry.into_mut().merge_record(record),
-            Entry::Vacant(entry) => drop(entry.insert(record)),
+        match self.values.get_mut(&subject) {
+            Some(value) => value.merge_record(record),
+            None => self.values.insert_value(subject, record),
         }
     }
 
     pub(super) fn list_omitted(&self, subject: &S) -> &[R] {
         self.omitted.get(subject).map_or(&[], Vec::as_slice)
-    }
-
-    /// Returns the value of `subject`, or `default` if it has none, within the omitted records.
-    pub(super) fn compute_value(&self, subject: &S, default: R) -> R {
-        let mut value = self.values.get(subject).cloned().unwrap_or(default);
-        self.list_omitted(subject).iter().for_each(|omitted| value.restrict_to(omitted));
-        value
     }
 
     /// Applies the omitted records to `values`, for a type whose readers borrow that map.
@@ -144,5 +137,14 @@ impl<S: Ord, R: SubjectRecord> SubjectMap<S, R> {
                 records.iter().for_each(|omitted| value.restrict_to(omitted));
             }
         }
+    }
+}
+
+impl<S: Ord + Clone, R: SubjectRecord> SubjectMap<S, R> {
+    /// Returns the value of `subject`, or `default` if it has none, within the omitted records.
+    pub(super) fn compute_value(&self, subject: &S, default: R) -> R {
+        let mut value = self.values.get(subject).cloned().unwrap_or(default);
+        self.list_omitted(subject).iter().for_each(|omitted| value.restrict_to(omitted));
+        value
     }
 }

@@ -11,6 +11,7 @@ use keymend_crypto::identity::PublicKey;
 use super::freeze::FreezeTable;
 use super::policy::PolicyTable;
 use super::restriction::RestrictionTable;
+use super::shared_map::{MutableMap, SharedMap};
 use super::subject::SubjectMap;
 use super::{
     Change, ChangeError, ClientRecord, Incarnation, KeyStatus, KeyStatusRecord, LayoutId, MoveRate,
@@ -21,7 +22,7 @@ use crate::{ChangeDigest, ImportId, IncarnationDigest, KeyId, NodeId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct RecordView {
-    pub(super) nodes: SubjectMap<NodeId, NodeRecord>,
+    pub(super) nodes: SubjectMap<NodeId, NodeRecord, BTreeMap<NodeId, NodeRecord>>,
     /// Every record of each node, with the approval of that node in the same change.
     node_histories: BTreeMap<NodeId, Vec<(NodeRecord, Option<Incarnation>)>>,
     pub(super) incarnations: BTreeMap<IncarnationDigest, Incarnation>,
@@ -44,7 +45,7 @@ pub(super) struct RecordView {
     pub(super) unrevoked_clients: SubjectMap<PublicKey, ClientRecord>,
     pub(super) key_statuses: SubjectMap<KeyId, KeyStatusRecord>,
     /// The latest `not_before_ms` that was scheduled under each key and sequence number.
-    pub(super) waiting_periods: BTreeMap<(KeyId, u64), u64>,
+    pub(super) waiting_periods: SharedMap<(KeyId, u64), u64>,
     pub(super) restrictions: RestrictionTable,
     pub(super) policies: PolicyTable,
     pub(super) freezes: FreezeTable,
@@ -137,6 +138,7 @@ impl RecordView {
                 | Record::AcceptKeyLoss(_)
                 | Record::AcceptKeyRisk(_)
                 | Record::OverrideLock(_)
+                | Record::ClusterVersion(_)
                 | Record::Annotation(_)
                 | Record::AdoptedHeader(_) => {}
             }
@@ -229,8 +231,8 @@ fn build_placements(records: &[Record]) -> impl Iterator<Item = Result<Placement
     })
 }
 
-fn keep_greater<K: Ord, V: Ord>(map: &mut BTreeMap<K, V>, key: K, value: V) {
-    if map.get(&key).is_none_or(|current| value > *current) {
-        map.insert(key, value);
+fn keep_greater<K, V: Ord>(map: &mut impl MutableMap<K, V>, key: K, value: V) {
+    if map.get_mut(&key).is_none_or(|current| value > *current) {
+        map.insert_value(key, value);
     }
 }

@@ -147,10 +147,15 @@ fn copy_receives_only_what_follows_its_checkpoints() {
     // A sender that is behind knows an earlier checkpoint.
     let page = copy.read_log_page(&state.list_checkpoints(), range, usize::MAX, |_| true);
     assert_eq!(page.changes.len(), 0);
-    copy.update_copy(&state);
+    let page = state.read_log_page(&copy.list_checkpoints(), range, usize::MAX, |_| true);
+    assert_ne!(copy.get_changes(), state.get_changes());
+    copy.merge_changes(&page.changes);
     assert_eq!(copy.list_portable_changes(), state.list_portable_changes());
-    let loaded =
-        ClusterState::from_stored_changes(state.get_cluster_id(), &state.list_stored_changes());
+    let loaded = ClusterState::from_stored_changes(
+        state.get_cluster_id(),
+        &state.list_stored_changes(),
+        false,
+    );
     assert_eq!(loaded.unwrap().get_digest(), state.get_digest());
 }
 
@@ -165,15 +170,16 @@ fn measure_a_change_in_a_long_log() {
         result
     }
     let mut state = create_log(100_000);
-    let mut copy = measure("copy of the state", || state.clone());
     for _ in 0..3 {
-        let changes = commit_disabling(&state);
+        let (changes, _copy) = (commit_disabling(&state), measure("copy", || state.clone()));
         measure("merge of one entry", || state.merge_history(&changes, Admission::Pending));
-        measure("update of the copy", || copy.update_copy(&state));
     }
     let stored = state.list_stored_changes();
     println!("stored bytes: {}", serde_json::to_vec(&stored).unwrap().len());
-    let loaded =
-        measure("load", || ClusterState::from_stored_changes(state.get_cluster_id(), &stored));
-    assert_eq!(loaded.unwrap().get_digest(), copy.get_digest());
+    for are_verified in [false, true] {
+        let loaded = measure(&format!("load with are_verified = {are_verified}"), || {
+            ClusterState::from_stored_changes(state.get_cluster_id(), &stored, are_verified)
+        });
+        assert_eq!(loaded.unwrap().get_digest(), state.get_digest());
+    }
 }

@@ -144,7 +144,7 @@ fn order_of_arrival_affects_only_the_restrictions_of_omitted_changes() {
             }
             assert_eq!(state.get_digest(), reference.get_digest(), "seed {seed}");
             let stored = state.list_stored_changes();
-            let loaded = ClusterState::from_stored_changes(state.get_cluster_id(), &stored);
+            let loaded = ClusterState::from_stored_changes(state.get_cluster_id(), &stored, false);
             assert_eq!(describe_state(&loaded.unwrap()), describe_state(&state), "seed {seed}");
 
             let (actual, limit) = (list_permissions(&state), list_permissions(&reference));

@@ -59,7 +59,7 @@ fn known_restrictions_of_a_later_change_apply_and_its_unknown_values_grant_nothi
     assert_eq!(state.get_min_versions().find_node_upgrade(), Some(&LATER.parse().unwrap()));
     assert_eq!(state.get_min_versions().find_client_upgrade(), None);
     // C1: a node skips no stored change.
-    assert!(ClusterState::from_stored_changes(state.get_cluster_id(), &changes).is_err());
+    assert!(ClusterState::from_stored_changes(state.get_cluster_id(), &changes, false).is_err());
 }
 
 /// C1
@@ -74,7 +74,7 @@ fn unknown_field_is_refused_unless_the_header_needs_a_newer_node() {
         assert!(error.to_string().contains("unknown field"), "{error}");
         let stored = [state.list_stored_changes(), vec![change]].concat();
         assert_eq!(
-            ClusterState::from_stored_changes(state.get_cluster_id(), &stored).err(),
+            ClusterState::from_stored_changes(state.get_cluster_id(), &stored, false).err(),
             Some(error)
         );
     }

@@ -110,9 +110,9 @@ fn stored_state_accepts_no_change_that_no_quorum_approved() {
     let (state, _) = omit_records(Vec::new(), vec![create_client(2, &[])]);
     let mut changes = state.list_stored_changes();
     assert!(ClusterState::from_changes(state.get_cluster_id(), &changes).is_err());
-    assert!(ClusterState::from_stored_changes(state.get_cluster_id(), &changes).is_ok());
+    assert!(ClusterState::from_stored_changes(state.get_cluster_id(), &changes, false).is_ok());
     changes.push(approve_record(&state, create_client(3, &[]), &[1, 4]));
-    assert!(ClusterState::from_stored_changes(state.get_cluster_id(), &changes).is_err());
+    assert!(ClusterState::from_stored_changes(state.get_cluster_id(), &changes, false).is_err());
 }
 
 #[test]

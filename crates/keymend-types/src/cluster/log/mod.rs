@@ -11,16 +11,18 @@ mod rules;
 mod voter;
 mod voters;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 pub use admission::Admission;
 pub use committer::{CommitError, CommitStep, Committer};
 pub use entry::{LogEntry, VotePhase};
 pub use request::{CheckedRequest, Lock, VoteRefusal, VoteRequest, VoteResponse};
+use rpds::VectorSync;
 pub use rules::{Attempt, Ballot, Conflict};
 pub use voter::{SuccessorPriority, VoteRecord};
 pub use voters::Voters;
 
+use super::shared_map::{MutableMap, SharedMap};
 use super::{ClusterState, SignedChange};
 use crate::ChangeDigest;
 
@@ -32,16 +34,16 @@ pub(super) type LogPosition = (u64, usize);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Log {
-    entries: BTreeMap<ChangeDigest, StoredEntry>,
+    entries: SharedMap<ChangeDigest, StoredEntry>,
     /// The entries without a child. There are several only after a fork.
     heads: BTreeSet<ChangeDigest>,
     /// Each entry, preceded by the changes that no earlier one lists, in the order of arrival.
-    items: Vec<ChangeDigest>,
-    changes: BTreeMap<ChangeDigest, CommittedChange>,
+    items: VectorSync<ChangeDigest>,
+    changes: SharedMap<ChangeDigest, CommittedChange>,
     /// The valid changes that no entry lists.
     pub(super) uncommitted: BTreeSet<ChangeDigest>,
     /// The entries that were the only head when they arrived, oldest first, with their `end_offset`.
-    checkpoints: Vec<(ChangeDigest, usize)>,
+    checkpoints: VectorSync<(ChangeDigest, usize)>,
 }
 
 #[derive(Clone, Debug)]
@@ -74,8 +76,12 @@ impl Log {
         self.changes.get(digest).map(|change| change.offset)
     }
 
-    pub(super) fn get_items(&self) -> &[ChangeDigest] {
-        &self.items
+    /// Returns the items from `first_offset` on, with their offsets.
+    pub(super) fn scan_items(
+        &self,
+        first_offset: usize,
+    ) -> impl Iterator<Item = (usize, &ChangeDigest)> {
+        (first_offset..self.items.len()).map(|offset| (offset, &self.items[offset]))
     }
 
     pub(super) fn list_entries(&self) -> impl Iterator<Item = &SignedChange> {
@@ -92,14 +98,16 @@ impl Log {
     fn insert_entry(&mut self, digest: ChangeDigest, entry: &LogEntry, mut stored: StoredEntry) {
         for (offset, change) in entry.changes.iter().enumerate() {
             let position = (entry.index, if entry.index == 0 { 0 } else { offset });
-            let committed = self.changes.entry(*change).or_insert_with(|| {
-                self.items.push(*change);
-                CommittedChange { position, offset: self.items.len() - 1 }
-            });
-            committed.position = committed.position.min(position);
+            if let Some(committed) = self.changes.get_mut(change) {
+                committed.position = committed.position.min(position);
+            } else {
+                let offset = self.items.len();
+                self.changes.insert_value(*change, CommittedChange { position, offset });
+                self.items.push_back_mut(*change);
+            }
             self.uncommitted.remove(change);
         }
-        self.items.push(digest);
+        self.items.push_back_mut(digest);
         for parent in &entry.parents {
             self.heads.remove(parent);
             if let Some(parent) = self.entries.get_mut(parent)
@@ -110,10 +118,10 @@ impl Log {
         }
         if self.heads.is_empty() {
             stored.end_offset = Some(self.items.len());
-            self.checkpoints.push((digest, self.items.len()));
+            self.checkpoints.push_back_mut((digest, self.items.len()));
         }
         self.heads.insert(digest);
-        self.entries.insert(digest, stored);
+        self.entries.insert_value(digest, stored);
     }
 }
 
