@@ -58,6 +58,7 @@ pub fn plan_change(
     check_own_version(signed)?;
     hosts::check_hosts(snapshot, change.get_records(), overrides)?;
     versions::check_node_versions(signed, snapshot.cluster_status.as_deref())?;
+    versions::check_cluster_version(signed, &change, state, snapshot.cluster_status.as_deref())?;
     check_records(snapshot, &change, overrides, now_ms)?;
     let mut accepted_risks = Vec::from_iter(check_fencing(snapshot, &change, [])?);
     match &snapshot.cluster_status {

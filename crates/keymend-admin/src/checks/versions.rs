@@ -1,10 +1,10 @@
 //! C1, C2: an operator signs only what this command and the nodes fully understand.
 
 use keymend_types::Version;
-use keymend_types::cluster::{Change, Record, SignedChange};
+use keymend_types::cluster::{Change, ClusterState, Record, SignedChange};
 
 use crate::Refusal;
-use crate::cluster_status::ClusterStatus;
+use crate::cluster_status::{ClusterStatus, get_live_nodes};
 
 /// The version of every release whose status has none.
 const UNREPORTED_VERSION: Version = Version::new(0, 1, 0);
@@ -14,6 +14,30 @@ pub fn check_own_version(signed: &SignedChange) -> Result<(), Refusal> {
     if let Some(version) = signed.get_min_versions().find_node_upgrade() {
         return Err(Refusal::LaterRelease { version: version.clone() });
     }
+    Ok(())
+}
+
+/// C4: only a finalization may raise the cluster version, and only once every node has answered.
+pub(super) fn check_cluster_version(
+    signed: &SignedChange,
+    change: &Change,
+    state: &ClusterState,
+    cluster_status: Option<&ClusterStatus>,
+) -> Result<(), Refusal> {
+    let (min_version, cluster_version) =
+        (signed.get_min_versions().node, state.get_cluster_version());
+    if min_version <= cluster_version {
+        return Ok(());
+    }
+    ensure!(
+        change.find_cluster_version().is_some(),
+        Refusal::UnfinalizedUpgrade { min_version, cluster_version }
+    );
+    let mut node_ids: Vec<_> = get_live_nodes(state).map(|node| node.node_id).collect();
+    node_ids.retain(|node_id| {
+        cluster_status.is_none_or(|status| !status.statuses.contains_key(node_id))
+    });
+    ensure!(node_ids.is_empty(), Refusal::UnknownReleases { node_ids });
     Ok(())
 }
 

@@ -69,6 +69,32 @@ fn old_node_holds_back_no_replacement_of_a_policy() {
     assert_eq!([Some(state.get_operators().clone()), None].map(is_accepted), [true, false]);
 }
 
+/// C4
+#[test]
+fn only_a_finalization_that_every_node_has_answered_raises_the_cluster_version() {
+    let (mut state, mut cluster_status) = build_cluster();
+    let version = keymend_types::Version::new(99, 0, 0);
+    let finalization = state.propose_records(vec![Record::ClusterVersion(version.clone())]);
+    let signed = state.create_proposal(&finalization, 0);
+    let other = state.propose_records(vec![state.propose_move_rate(1)]);
+    let later = SignedChange::encode_change(signed.parse_header().unwrap().as_ref(), &other);
+    let result = versions::check_cluster_version(&later, &other, &state, Some(&cluster_status));
+    assert!(matches!(result, Err(Refusal::UnfinalizedUpgrade { .. })), "{result:?}");
+    versions::check_cluster_version(&signed, &finalization, &state, Some(&cluster_status)).unwrap();
+    assert!(versions::check_node_versions(&signed, Some(&cluster_status)).is_err());
+    cluster_status.statuses.pop_first();
+    for cluster_status in [Some(&cluster_status), None] {
+        let result =
+            versions::check_cluster_version(&signed, &finalization, &state, cluster_status);
+        assert!(matches!(result, Err(Refusal::UnknownReleases { .. })), "{result:?}");
+    }
+    let mut operators = Operators::generate_with_nodes(5, 5);
+    operators.sign_records(vec![Record::ClusterVersion(version.clone())]).unwrap();
+    state = operators.get_state().clone();
+    assert_eq!(state.get_cluster_version(), version);
+    versions::check_cluster_version(&later, &other, &state, None).unwrap();
+}
+
 /// L4: nodes 1, 2 and 3 are replacements, and nodes 4 and 5 can have the last 2 shares of a key.
 #[test]
 fn retirement_waits_for_the_last_holders_of_an_unrecoverable_key() {

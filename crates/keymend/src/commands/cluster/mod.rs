@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use keymend_api::ClusterFile;
 use keymend_protocol::cluster::{ClusterState, Record};
-use keymend_protocol::{ChangeDigest, NodeId};
+use keymend_protocol::{ChangeDigest, NodeId, VERSION};
 use serde_json::json;
 
 use super::operator::OperatorArguments;
@@ -44,6 +44,8 @@ pub enum Command {
         #[command(flatten)]
         approval: ApprovalArguments,
     },
+    /// Let the nodes write the formats of this command's release, which ends the rollback to earlier ones
+    FinalizeUpgrade(ApprovalArguments),
     /// Print every valid change with its approvers, oldest first
     History {
         /// Use only the cluster file
@@ -74,6 +76,7 @@ impl Command {
             Self::OverrideLock { entry, approval } => {
                 approval.apply_records(context, |_| Ok(vec![Record::OverrideLock(entry)])).await
             }
+            Self::FinalizeUpgrade(approval) => finalize_upgrade(context, &approval).await,
             Self::Preflight => preflight::check_cluster(context).await,
             Self::History { offline } => history::print_history(context, offline).await,
             Self::CanStop { node_ids, zone } => {
@@ -97,6 +100,17 @@ async fn sync_cluster(
     let (delivery, result) = context.open_session(false).await?.sync_nodes(&keys).await;
     context.output.print_report(&delivery)?;
     Ok(result?)
+}
+
+async fn finalize_upgrade(context: &Context, approval: &ApprovalArguments) -> Result<()> {
+    let session = approval.open_session(context).await?;
+    let version = session.get_state().get_cluster_version();
+    if version >= *VERSION {
+        let text = format_args!("The cluster version is already {version}.");
+        return context.output.print_result(&json!({ "cluster_version": version }), text);
+    }
+    let change = session.build_change(vec![Record::ClusterVersion(VERSION.clone())]);
+    approval.apply_change(context, &session, change).await
 }
 
 fn create_cluster(context: &Context, operators: OperatorArguments) -> Result<()> {

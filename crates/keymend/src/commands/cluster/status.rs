@@ -58,6 +58,8 @@ struct ClusterReport {
     ready_count: usize,
     /// The number of reachable nodes with each version (C2).
     versions: BTreeMap<String, usize>,
+    /// The oldest release to which a node can return (C4).
+    cluster_version: String,
     /// Whether the upgrade still needs its rotation of the operators (T10).
     needs_rotation: bool,
     /// The changes that no entry of the log lists yet (T11).
@@ -170,6 +172,7 @@ impl ClusterReport {
             node_count,
             ready_count,
             versions,
+            cluster_version: state.get_cluster_version().to_string(),
             needs_rotation: state.accepts_old_proposals(),
             uncommitted_count: state.list_uncommitted_changes().count(),
             freeze_count: statuses().map(|status| status.freeze_count).max().unwrap_or(0),
@@ -315,6 +318,7 @@ impl fmt::Display for ClusterReport {
             ),
             ("nodes", format!("{} of {} ready", self.ready_count, self.node_count)),
             ("versions", format_list(self.versions.keys())),
+            ("cluster version", self.cluster_version.clone()),
             ("layout numbers", format_list(&self.active_layouts)),
             ("keys", self.describe_keys()),
         ]);
