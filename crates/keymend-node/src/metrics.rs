@@ -39,6 +39,7 @@ pub(crate) struct Metrics {
     pub audit_remaining_days: Gauge,
     pub audit_archive_failures: Counter,
     pub warmed_up: Gauge,
+    pub write_interval: Gauge<f64, std::sync::atomic::AtomicU64>,
     pub triple_seeds: Gauge,
     /// As of the latest status.
     pub signing_counters: Mutex<Vec<(keymend_protocol::Counter, u64)>>,
@@ -111,6 +112,7 @@ impl Metrics {
             audit_remaining_days: Gauge::default(),
             audit_archive_failures: Counter::default(),
             warmed_up: Gauge::default(),
+            write_interval: Gauge::default(),
             triple_seeds: Gauge::default(),
             signing_counters: Mutex::default(),
             received_frames: Counter::default(),
@@ -174,6 +176,11 @@ impl Metrics {
         registry.register("audit_remaining_days", "Days until the audit volume is full", days);
         let seed_count = self.triple_seeds.clone();
         registry.register("triple_seeds", "Seeds for five-holder ECDSA in memory", seed_count);
+        registry.register(
+            "write_interval_seconds",
+            "The least time between two writes of signing frames to one link",
+            self.write_interval.clone(),
+        );
         let has_warmed_up = self.warmed_up.clone();
         registry.register(
             "warmed_up",

@@ -385,6 +385,8 @@ impl Driver {
     }
 
     fn report_status(&mut self, now: Instant) {
+        let write_interval = self.pacer.get_write_interval(Priority::Signing);
+        self.services.metrics.write_interval.set(write_interval.as_secs_f64());
         self.services.metrics.warmed_up.set((!self.node.is_warming_up()).into());
         let new_faults = self.status_log.log_faults(self.node.list_faults());
         // R10: the audit log can be on the store's volume, and a holder needs it to sign.
