@@ -47,3 +47,10 @@ The product of both serves both.
 | Peak memory | 39 MB | 54 MB |
 
 Up to 65,536 rows, a node only appends. redb remains a dependency for the conversion of its files, because only a catalog knows the keys that all holders have lost.
+
+## A slow round after a restart
+
+A named creation could wait for 5.5 s after 10,000 creations and a restart of all nodes. The files were not the cause: with the new ones, 12 nodes still took 3.8 s to
+become ready. The last seconds' rows had reached only their holders, so the catalogs were "nearly equal" everywhere, and the round compared pages of 16 rows, one step at a time.
+It now keeps whole pages where at least half of a prefix's children differ. The same restart took 1.1 s in the slower development build, and each named creation 0.13 s, one run each.
+Other passes keep the small pages, because nothing waits for them, and a bulk creation would otherwise make every peer send every page.

@@ -52,11 +52,14 @@ pub(super) enum ChildStep {
 }
 
 /// Decides from each node's summary of one child. `summaries` has a majority, and `own_id`.
+///
+/// If `is_dense`, the catalogs differ in so many rows that smaller pages would only add steps.
 pub(super) fn decide_child_step(
     voters: &Voters,
     own_id: NodeId,
     summaries: &BTreeMap<NodeId, Summary>,
     page_rows: u64,
+    is_dense: bool,
 ) -> ChildStep {
     let own = summaries[&own_id];
     let matches = |node_id: &NodeId, is_selected: &dyn Fn(&Summary) -> bool| {
@@ -82,8 +85,9 @@ pub(super) fn decide_child_step(
     for (node_id, summary) in summaries.iter().filter(|(_, summary)| summary.row_count > 0) {
         groups.entry(*summary).or_default().push(*node_id);
     }
-    let is_nearly_equal =
-        own.row_count > row_count / 2 && groups.values().any(|group| group.len() >= THRESHOLD);
+    let is_nearly_equal = !is_dense
+        && own.row_count > row_count / 2
+        && groups.values().any(|group| group.len() >= THRESHOLD);
     let max_row_count = if is_nearly_equal { page_rows.min(SPARSE_PAGE_ROWS) } else { page_rows };
     if row_count > max_row_count {
         return ChildStep::Split;
@@ -202,7 +206,7 @@ mod tests {
             let summaries = parse_answers(answers)
                 .map(|(id, row)| (id, row.as_ref().map(Summary::from_row).unwrap_or_default()));
             let voters = create_voters(answers.len() as u32);
-            let step = decide_child_step(&voters, NodeId(0), &summaries.collect(), 512);
+            let step = decide_child_step(&voters, NodeId(0), &summaries.collect(), 512, false);
             assert_eq!(step == ChildStep::Finish, is_finished, "answers {answers}");
         }
     }
@@ -213,7 +217,7 @@ mod tests {
             let summaries = (0..).map(NodeId).zip(counts);
             let summaries =
                 summaries.map(|(id, row_count)| (id, Summary { row_count, hash_sum: 1 }));
-            decide_child_step(&create_voters(7), NodeId(0), &summaries.collect(), 512)
+            decide_child_step(&create_voters(7), NodeId(0), &summaries.collect(), 512, false)
         };
         let sources = (1..5).map(NodeId).collect();
         let expected = ChildStep::Compare { row_count: 400, max_row_count: 512, sources };

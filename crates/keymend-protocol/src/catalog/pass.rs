@@ -226,16 +226,23 @@ impl Pass {
     ) -> Page {
         let mut finished = Page { parent, child_mask: 0 };
         let (mut pages, mut page_row_count) = (Vec::new(), 0_u64);
-        for index in 0..CHILD_COUNT {
+        let page_rows = self.page_rows.min(context.limits.catalog_page_rows) as u64;
+        let decide_step = |index: usize, is_dense| {
             let get_summary = |(node_id, answer): (&NodeId, &CatalogAnswer)| match answer {
                 CatalogAnswer::Summaries(summaries) => Some((*node_id, summaries[index])),
                 _ => None,
             };
             let summaries: BTreeMap<_, Summary> = answers.iter().filter_map(get_summary).collect();
+            decide_child_step(voters, context.id, &summaries, page_rows, is_dense)
+        };
+        // Only the round is awaited, so any other pass saves bytes instead of steps.
+        let is_differing = |index: &usize| decide_step(*index, true) != ChildStep::Finish;
+        let is_dense = !context.catalog.is_finished
+            && (0..CHILD_COUNT).filter(is_differing).count() >= CHILD_COUNT / 2;
+        for index in 0..CHILD_COUNT {
             let child = parent.get_child(index);
-            let page_rows = self.page_rows.min(context.limits.catalog_page_rows);
             let page = Page { parent, child_mask: 1 << index };
-            match decide_child_step(voters, context.id, &summaries, page_rows as u64) {
+            match decide_step(index, is_dense) {
                 ChildStep::Finish => finished.child_mask |= page.child_mask,
                 ChildStep::Split if child.has_children() => {
                     self.backlog.push(Work::Summarize(child))

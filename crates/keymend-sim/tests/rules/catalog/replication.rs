@@ -396,3 +396,32 @@ fn false_counts_delay_no_later_row() {
     cluster.run_for(40 * SECOND);
     assert_eq!(count_rows(&cluster), [10; 6]);
 }
+
+/// A restart during creations leaves each node without other rows. Names wait for the rounds.
+#[test]
+fn round_is_fast_if_every_catalog_lacks_many_scattered_rows() {
+    const ROW_COUNT: u32 = 10_000;
+    let mut cluster = Cluster::with_node_count(12);
+    // Nobody is responsible for the rows of an unknown layout.
+    let mut template = invent_row(&mut cluster);
+    template.rank.0.digest.0[0] ^= 1;
+    let create_row = |index: u32| {
+        let seed = Seed(keymend_protocol::encoding::hash_parts("seed", &[&index.to_be_bytes()]));
+        Row { key_id: KeyId::new(seed, [7; 24]), ..template }
+    };
+    for node_id in cluster.list_nodes() {
+        // A tenth of the rows has reached only the holders.
+        let rows = (0..ROW_COUNT).map(create_row).enumerate().filter(|(index, row)| {
+            index % 10 != 0 || cluster.get_holders(row.key_id).contains(&node_id)
+        });
+        let rows = Vec::from_iter(rows.map(|(_, row)| row));
+        plant_rows(&mut cluster, node_id, &rows);
+    }
+    let start = cluster.get_time();
+    cluster.wait_until("every round has finished", |cluster| {
+        cluster.list_nodes().into_iter().all(|node_id| is_checked(cluster, node_id))
+    });
+    let duration = cluster.get_time() - start;
+    assert!(duration < SECOND, "the rounds took {duration:?}");
+    assert_eq!(count_rows(&cluster), [ROW_COUNT as usize; 12]);
+}
