@@ -9,6 +9,7 @@ from functools import reduce
 from operator import xor
 
 from blake3 import blake3
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from oblivious import (
     Direction,
     Extension,
@@ -21,7 +22,6 @@ from oblivious import (
     draw_sender_values,
     encode_bits,
     encode_words,
-    expand_value,
     get_bit,
     hash_data,
     hash_parts,
@@ -54,6 +54,22 @@ def xor_values(values: Iterable[int]) -> int:
 
 def sum_side(children: Nodes, level: int, side: int) -> int:
     return xor_values(node for index, node in children.items() if index >> level == side)
+
+
+def hash_nodes(key: bytes, tree: int, level: int, nodes: Nodes, size: int) -> Nodes:
+    """Returns the first `size` bytes of the AES hash of each of `nodes`."""
+    cipher_key = encode_bits(decode_bits(key[:16]) ^ tree)
+    cipher = Cipher(algorithms.AES(cipher_key), modes.ECB()).encryptor()
+
+    def hash_block(p: int, node: int, n: int) -> bytes:
+        low, high = split_bits(node, 64, 2)
+        z = (low ^ high | low << 64) ^ decode_bits(key[16:]) ^ (n + 2**8 * p + 2**16 * level)
+        return encode_bits(decode_bits(cipher.update(encode_bits(z))) ^ z)
+
+    return {
+        p: decode_bits(b"".join(hash_block(p, node, n) for n in range(6))[:size])
+        for p, node in nodes.items()
+    }
 
 
 def expand_seed_level(context: bytes, level: int, nodes: Nodes) -> Nodes:
@@ -111,7 +127,7 @@ def run_block_extension(leaves: Leaves, identifier: bytes, stream: Stream) -> Ex
     matrix, receiver_columns, sender_columns = b"", [], []
     for block, missing in enumerate(split_bits(leaves.delta, 4, BLOCK_COUNT)):
         columns, known = (
-            {x: expand_value(key, seed, 32 * x + block, COLUMN_SIZE) for x, seed in seeds.items()}
+            hash_nodes(key, block, 0, {x: decode_bits(s) for x, s in seeds.items()}, COLUMN_SIZE)
             for seeds in (leaves.receiver_seeds[block], leaves.sender_seeds[block])
         )
         masked = beta ^ xor_values(columns.values())
@@ -150,17 +166,10 @@ def run_digit(
         extension.receiver_rows[4 * i :],
         extension.choices[i],
     )
-    node_key, leaf_key = hash_parts("digit tree node", key), hash_parts("digit tree leaf", key)
-
-    def hash_nodes(hash_key: bytes, level: int, nodes: Nodes, size: int) -> Nodes:
-        position = 2**16 * level + 256 * (i // 16) + i % 16
-        return {
-            p: expand_value(hash_key, encode_bits(node), position + 16 * p, size)
-            for p, node in nodes.items()
-        }
+    tree_key = hash_parts("digit trees", key)
 
     def expand_level(level: int, nodes: Nodes) -> Nodes:
-        rights = hash_nodes(node_key, level, nodes, 16)
+        rights = hash_nodes(tree_key, i, level, nodes, 16)
         return {p: nodes[p] ^ rights[p] for p in nodes} | {p + 2**level: rights[p] for p in nodes}
 
     nodes, known, tree_corrections = {0: w[0] ^ extension.delta, 1: w[0]}, {1 - digit % 2: v[0]}, []
@@ -172,7 +181,7 @@ def run_digit(
         sibling = digit % 2**level + side * 2**level
         known[sibling] = tree_corrections[-1] ^ v[level] ^ sum_side(known, level, side)
     pads, known_pads = (
-        {j: split_bits(pad, 256, 3) for j, pad in hash_nodes(leaf_key, 4, tree, 96).items()}
+        {j: split_bits(pad, 256, 3) for j, pad in hash_nodes(tree_key, i, 4, tree, 96).items()}
         for tree in (nodes, known)
     )
     corrections = [inputs[m] + sum(pad[m] for pad in pads.values()) for m in range(3)]
@@ -209,6 +218,7 @@ def run_base16_vole(leaves: Leaves, identifier: bytes, number: int, prefix: str)
         request=extension.request,
         message=body + salt + trailer,
         gadget_seed=gadget_seed,
+        has_combined_check=True,
         inputs=inputs,
         sender_outputs=[-output for output in apply_gadget(gadget, sender_rows)],
         factor=compute_inner_product(gadget, extension.choices),

@@ -190,6 +190,7 @@ class Vole:
     request: bytes
     message: bytes
     gadget_seed: bytes
+    has_combined_check: bool
     inputs: list[int]
     sender_outputs: list[int]
     factor: int
@@ -261,6 +262,7 @@ def run_binary_vole(direction: Direction, identifier: bytes, number: int, prefix
         request=extension.request,
         message=body + salt + check_vole(key, body, (inputs, a), (beta, t)),
         gadget_seed=bytes(32),
+        has_combined_check=False,
         inputs=inputs,
         sender_outputs=[-output for output in apply_gadget(GADGET, a)],
         factor=compute_inner_product(GADGET, beta),

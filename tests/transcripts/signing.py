@@ -4,12 +4,14 @@ import hmac
 from itertools import permutations
 
 from curves import SECP256K1
-from oblivious import ORDER, Vole, encode_bits, hash_parts, hash_to_scalar
+from oblivious import ORDER, Vole, decode_bits, encode_bits, hash_parts, hash_to_scalar, split_bits
 from pairs import Setup
 from sharing import Polynomial, evaluate_polynomial
 from transcript import Stream, Transcript
 
 QUORUM = [1, 3, 5]
+LAMBDA = 0x5363AD4CC05C30E0A5261C028812645A122E22EA20816678DF02967C1B23BD72
+assert pow(LAMBDA, 3, ORDER) == 1
 
 # Both orders of a pair of signers map to its setup.
 Setups = dict[tuple[int, int], Setup]
@@ -103,15 +105,21 @@ def sign_digest(
         receiver_outputs[i, j] = outputs
         for value, c, d in zip(inputs[i], vole.sender_outputs, outputs, strict=True):
             assert (c + d - value * vole.factor) % ORDER == 0, "checks 4 and 5"
+        key_point = curve.encode_multiple(inputs[i][1])
+        input_offsets, checked = b"".join(map(encode_scalar, offsets)), vole.sender_outputs
+        if vole.has_combined_check:
+            parts = session, bytes([i, j]), nonce_points[i], key_point, input_offsets
+            low, high = split_bits(decode_bits(hash_parts("input weight", *parts)), 64, 2)
+            checked = [checked[0] + (low + LAMBDA * high) * checked[1]]
         transcript.record_values(
             f"{prefix}/round2/{i}-{j}",
             session=session,
             nonce_point=nonce_points[i],
             mask_offset=encode_scalar(psi[i, j]),
             opening=openings[i],
-            key_point=curve.encode_multiple(inputs[i][1]),
-            output_points=b"".join(map(curve.encode_multiple, vole.sender_outputs)),
-            input_offsets=b"".join(map(encode_scalar, offsets)),
+            key_point=key_point,
+            output_points=b"".join(map(curve.encode_multiple, checked)),
+            input_offsets=input_offsets,
         )
 
     # Round 3.

@@ -86,7 +86,8 @@ pub enum Check {
     Vole = 2,
     /// The nonce point and the mask offset open the round 1 commitments.
     Commitment = 3,
-    /// The first VOLE input is the discrete logarithm of the nonce point.
+    /// The first VOLE input is the discrete logarithm of the nonce point. With the base-16 VOLE, this
+    /// check includes the next one.
     NonceInput = 4,
     /// The second VOLE input is the discrete logarithm of the key point.
     KeyInput = 5,

@@ -35,8 +35,9 @@ pub struct Round2Message {
     pub opening: [u8; 32],
     /// The sender's additive key share times the generator, `Y_i`.
     pub key_point: PointBytes,
-    /// The sender's VOLE outputs times the generator, `Γ_1` and `Γ_2`.
-    pub output_points: [PointBytes; 2],
+    /// The sender's VOLE outputs times the generator, `Γ_1` and `Γ_2`. The base-16 VOLE has only
+    /// `Γ_1 + ρ·Γ_2`.
+    pub output_points: Vec<PointBytes>,
     /// `δ`: the sender's nonce share and key share, minus the random inputs of its VOLE.
     pub input_offsets: [[u8; 32]; 2],
 }

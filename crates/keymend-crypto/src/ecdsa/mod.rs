@@ -20,7 +20,7 @@
 //! | Flip a bit of the last byte of [`VoleResponse::message`] | `Vole` |
 //! | Flip a bit of [`Round2Message::opening`] | `Commitment` |
 //! | Replace `output_points[0]` of a [`Round2Message`] with its `nonce_point` | `NonceInput` |
-//! | Replace `output_points[1]` likewise | `KeyInput` |
+//! | Replace `output_points[1]` likewise, with the binary VOLE | `KeyInput` |
 //! | Sign with a share of another key or version | `PublicKey` |
 //! | Flip a bit of [`Fragment::nonce_point`] | `Fragments` |
 //! | Flip a bit of the last byte of [`Fragment::numerator`] | `Signature` |
@@ -33,6 +33,7 @@ mod error;
 mod extension;
 pub mod five_holder;
 mod hash;
+mod input_check;
 mod kernel;
 mod message;
 mod pair;

@@ -33,7 +33,9 @@ pub struct PairSetup {
     /// The number of the next VOLE in which this node is the sender.
     next_vole_number: AtomicU64,
     /// `None` once the setup is destroyed.
-    secrets: Mutex<Option<PairSecrets>>,
+    seeds: Mutex<Option<ExtensionSeeds>>,
+    /// It has its own lock, so that no round waits for a refill on a thread of low priority.
+    zero_seed: Mutex<Option<SecretBuffer<[u8; 32]>>>,
     /// Lets [`Self::is_destroyed`] answer while another thread holds the lock.
     is_destroyed: AtomicBool,
 }
@@ -68,7 +70,8 @@ impl PairSetup {
             id,
             kind: secrets.seeds.get_kind(),
             next_vole_number: AtomicU64::new(0),
-            secrets: Mutex::new(Some(secrets)),
+            seeds: Mutex::new(Some(secrets.seeds)),
+            zero_seed: Mutex::new(Some(secrets.zero_seed)),
             is_destroyed: AtomicBool::new(false),
         }
     }
@@ -91,7 +94,8 @@ impl PairSetup {
     /// Erases the secrets. Every later step that uses this setup fails, in running attempts too.
     pub fn destroy(&self) {
         self.is_destroyed.store(true, Ordering::SeqCst);
-        *self.secrets.lock().unwrap_or_else(PoisonError::into_inner) = None;
+        *self.seeds.lock().unwrap_or_else(PoisonError::into_inner) = None;
+        *self.zero_seed.lock().unwrap_or_else(PoisonError::into_inner) = None;
     }
 
     /// Starts an extension as the receiver. Returns `None` if the setup is destroyed.
@@ -99,7 +103,7 @@ impl PairSetup {
         &self,
         rng: &mut impl CryptoRng,
     ) -> Option<(ReceiverOutput, Bytes)> {
-        self.use_secrets(|secrets| match &secrets.seeds {
+        self.use_secret(&self.seeds, |seeds| match seeds {
             ExtensionSeeds::Binary(_, seeds) => seeds.create_request(&self.id.0, rng),
             ExtensionSeeds::Base16(_, leaves) => leaves.create_request(&self.id.0, rng),
         })
@@ -109,8 +113,8 @@ impl PairSetup {
     pub(super) fn accept_request(&self, request: &[u8]) -> Option<Result<SenderOutput, Rejection>> {
         // S3: each outcome of check 1 can reveal bits of Δ. The lock covers the check and the
         // destruction, so no request is examined after the first failure.
-        self.use_secrets(|secrets| {
-            let result = match &secrets.seeds {
+        self.use_secret(&self.seeds, |seeds| {
+            let result = match seeds {
                 ExtensionSeeds::Binary(seeds, _) => seeds.accept_request(&self.id.0, request),
                 ExtensionSeeds::Base16(leaves, _) => leaves.accept_request(&self.id.0, request),
             };
@@ -127,19 +131,24 @@ impl PairSetup {
 
     /// Returns the pair's term of the zero sharing, or `None` if the setup is destroyed.
     pub(super) fn derive_zero_term(&self, session: &Digest) -> Option<Scalar> {
-        self.use_secrets(|secrets| hash_to_scalar("zero", &[&**secrets.zero_seed, session]))
+        self.use_secret(&self.zero_seed, |seed| hash_to_scalar("zero", &[&***seed, session]))
     }
 
-    /// Runs `operation` under the lock, and erases the secrets if it marks the setup destroyed.
-    /// A poisoned lock counts as a destroyed setup.
-    fn use_secrets<T>(&self, operation: impl FnOnce(&PairSecrets) -> T) -> Option<T> {
-        let Ok(mut secrets) = self.secrets.lock() else {
+    /// Runs `operation` under the lock of `secret`, and erases the secrets if it marks the setup
+    /// destroyed. A poisoned lock counts as a destroyed setup.
+    fn use_secret<S, T>(
+        &self,
+        secret: &Mutex<Option<S>>,
+        operation: impl FnOnce(&S) -> T,
+    ) -> Option<T> {
+        let Ok(guard) = secret.lock() else {
             self.is_destroyed.store(true, Ordering::SeqCst);
             return None;
         };
-        let output = secrets.as_ref().filter(|_| !self.is_destroyed()).map(operation);
+        let output = guard.as_ref().filter(|_| !self.is_destroyed()).map(operation);
+        drop(guard);
         if self.is_destroyed() {
-            *secrets = None;
+            self.destroy();
         }
         output
     }
@@ -183,7 +192,8 @@ mod tests {
         let (_, request) =
             setup.create_request(&mut rand_chacha::ChaCha20Rng::seed_from_u64(1)).unwrap();
         assert!(matches!(setup.accept_request(&request), Some(Err(Rejection::Inconsistent))));
-        assert!(setup.is_destroyed() && setup.secrets.lock().unwrap().is_none());
+        assert!(setup.is_destroyed() && setup.seeds.lock().unwrap().is_none());
+        assert!(setup.zero_seed.lock().unwrap().is_none());
         assert!(setup.accept_request(&request).is_none());
     }
 }

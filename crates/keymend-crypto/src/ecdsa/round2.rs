@@ -8,6 +8,7 @@ use zeroize::Zeroizing;
 use super::{
     AwaitingRound1, Round1Message, Round2Message, SenderVole, SigningError,
     hash::{Digest, hash_parts},
+    input_check::InputCheck,
     signer::{Signer, compute_points},
 };
 use crate::PointBytes;
@@ -43,21 +44,32 @@ impl AwaitingRound1 {
             secrets.inputs[1] +=
                 *Zeroizing::new(term.ok_or(SigningError::SetupDestroyed(peer.index))?);
         }
+        let kinds = voles.each_ref().map(|vole| vole.setup.get_kind());
         let [first, second] = voles;
         let outputs = [(first, messages[0]), (second, messages[1])]
             .map(|(vole, message)| vole.derandomize(&secrets.inputs, &message.gadget_seed));
         let [first, second] = outputs.each_ref().map(|output| &output.outputs);
         secrets.sender_outputs = [first[0] + second[0], first[1] + second[1]];
-        let [key_point, output_points @ ..] =
-            compute_points([secrets.inputs[1], first[0], first[1], second[0], second[1]]);
-        let replies = [0, 1].map(|position| Round2Message {
-            session,
-            nonce_point: signer.nonce_point,
-            mask_offset: signer.peers[position].mask_offset,
-            opening: signer.opening,
-            key_point,
-            output_points: output_points.as_chunks().0[position],
-            input_offsets: outputs[position].input_offsets,
+        let [key_point] = compute_points([secrets.inputs[1]]);
+        let replies = [0, 1].map(|position| {
+            let (peer, result) = (&signer.peers[position], &outputs[position]);
+            let mut reply = Round2Message {
+                session,
+                nonce_point: signer.nonce_point,
+                mask_offset: peer.mask_offset,
+                opening: signer.opening,
+                key_point,
+                output_points: Vec::new(),
+                input_offsets: result.input_offsets,
+            };
+            for check in
+                InputCheck::list_checks(kinds[position], [signer.index, peer.index], &reply)
+            {
+                reply
+                    .output_points
+                    .extend(compute_points([check.combine_scalars(&result.outputs)]));
+            }
+            reply
         });
         signer.require_live_setups()?;
         let peer_commitments = messages.map(|message| [message.session_nonce, message.commitment]);

@@ -1,17 +1,19 @@
 //! Round 3: verify both peers and release this signer's fragment of the signature.
 
 use k256::Scalar;
+use smallvec::SmallVec;
 use zeroize::Zeroizing;
 
 use super::{
     AwaitingRound2, Check, Fragment, Round2Message, SigningError,
     hash::{decode_scalar, reduce_bytes},
+    input_check::InputCheck,
     signer::{compute_commitment, compute_session_nonce, try_map_peers},
     vole::ScalarPair,
 };
 use crate::{
     Curve, PointBytes,
-    group::{Group, dispatch},
+    group::{Backend, Group, dispatch},
 };
 
 /// The scalars of a round 2 message that has passed check 3.
@@ -20,6 +22,8 @@ struct PeerScalars {
     mask_offset: Scalar,
     /// This signer's VOLE outputs `d`.
     outputs: ScalarPair,
+    /// One for each of the `output_points`.
+    checks: SmallVec<[InputCheck; 2]>,
 }
 
 impl AwaitingRound2 {
@@ -81,7 +85,11 @@ impl AwaitingRound2 {
             .ok_or(SigningError::InvalidEncoding { peer: peer.index, field: "mask_offset" })?;
         let outputs = (peer.vole.derandomize(&message.input_offsets))
             .ok_or(SigningError::InvalidEncoding { peer: peer.index, field: "input_offsets" })?;
-        Ok(PeerScalars { mask_offset, outputs })
+        let checks = InputCheck::list_checks(peer.vole.setup.get_kind(), route, message);
+        if checks.len() != message.output_points.len() {
+            return Err(SigningError::InvalidEncoding { peer: peer.index, field: "output_points" });
+        }
+        Ok(PeerScalars { mask_offset, outputs, checks })
     }
 
     /// Runs checks 4 to 7 and returns the joint nonce point `R`.
@@ -111,48 +119,64 @@ impl AwaitingRound2 {
         &self,
         messages: [&Round2Message; 2],
     ) -> Result<RoundPoints<G>, SigningError> {
-        let [first, second] = messages
-            .map(|message| [[message.nonce_point, message.key_point], message.output_points]);
-        let pairs =
-            [first[0], first[1], second[0], second[1], [self.signer.nonce_point, self.key_point]];
-        let points = G::decode_by_sender(pairs.as_flattened(), 4).map_err(|position| {
-            let peer = self.signer.peers.get(position).map_or(self.signer.index, |peer| peer.index);
+        let [first, second] = messages.map(|message| {
+            [&[message.nonce_point, message.key_point], &message.output_points[..]].concat()
+        });
+        let encodings = [&first, &second, &[self.signer.nonce_point, self.key_point][..]].concat();
+        let points = G::decode_points(&encodings).map_err(|_| {
+            let position =
+                [&first, &second].iter().position(|part| G::decode_points(part).is_err());
+            let peer =
+                position.map_or(self.signer.index, |position| self.signer.peers[position].index);
             SigningError::InvalidEncoding { peer, field: "nonce_point, key_point or output_points" }
         })?;
-        let (pairs, _) = points.as_chunks();
+        let (peer_points, own) = points.split_last_chunk().expect("the own points are last");
+        let peer_points: [_; 2] = peer_points.split_at(first.len()).into();
         Ok(RoundPoints {
-            inputs: [pairs[0], pairs[2]],
-            outputs: [pairs[1], pairs[3]],
-            own: pairs[4],
+            own: *own,
+            inputs: peer_points.map(|points| [points[0], points[1]]),
+            outputs: peer_points.iter().flat_map(|points| &points[2..]).copied().collect(),
         })
     }
 
-    /// Checks 4 and 5: `χ·R_j = d_1·G + Γ_1` and `χ·Y_j = d_2·G + Γ_2` for both peers.
-    ///
-    /// Destroys the setup with each peer that fails.
+    /// Checks 4 and 5 for both peers. Destroys the setup with each peer that fails.
     fn verify_vole_inputs<G: Group<Scalar = Scalar>>(
         &self,
         points: &RoundPoints<G>,
         scalars: &[PeerScalars; 2],
     ) -> Result<(), SigningError> {
-        const CASES: [(usize, usize); 4] = [(0, 0), (0, 1), (1, 0), (1, 1)];
         let peers = &self.signer.peers;
-        let mut terms = CASES.map(|(position, input)| {
-            (peers[position].vole.secrets.factor, points.inputs[position][input])
-        });
-        let products = G::multiply_points(&terms);
+        let cases = || {
+            (0..2).flat_map(|position| {
+                scalars[position].checks.iter().map(move |check| (position, *check))
+            })
+        };
+        // The vector back end computes 4 products at once. In the library, a short public one is cheaper.
+        let is_sequential = Backend::select_current() == Backend::Library;
+        let (mut terms, mut term_counts) = (Vec::with_capacity(4), Vec::new());
+        for (position, check) in cases() {
+            let (factor, inputs) = (peers[position].vole.secrets.factor, points.inputs[position]);
+            let initial_count = terms.len();
+            match check {
+                InputCheck::Single(index) => terms.push((factor, inputs[index])),
+                InputCheck::Combined(weight) if is_sequential => {
+                    terms.push((factor, inputs[0] + G::combine_vartime(&[(weight, inputs[1])])))
+                }
+                InputCheck::Combined(weight) => {
+                    terms.extend([(factor, inputs[0]), (factor * weight, inputs[1])])
+                }
+            }
+            term_counts.push(terms.len() - initial_count);
+        }
+        let mut products = G::multiply_points(&terms).into_iter();
         terms.iter_mut().for_each(|(factor, _)| zeroize::Zeroize::zeroize(factor));
-        let outputs =
-            Zeroizing::new(CASES.map(|(position, input)| scalars[position].outputs[input]));
-        let output_points = G::multiply_generator_batch(&*outputs);
         let mut result = Ok(());
-        for (case, (position, input)) in CASES.into_iter().enumerate() {
-            if !G::are_equal(
-                &products[case],
-                &(output_points[case] + points.outputs[position][input]),
-            ) {
-                let check = [Check::NonceInput, Check::KeyInput][input];
-                result = result.and(Err(peers[position].destroy_setup(check)));
+        for (case, (position, check)) in cases().enumerate() {
+            let output = Zeroizing::new(check.combine_scalars(&scalars[position].outputs));
+            let expected = G::multiply_generator(&output) + points.outputs[case];
+            let products = products.by_ref().take(term_counts[case]);
+            if !G::is_identity(&products.fold(-expected, |sum, product| sum + product)) {
+                result = result.and(Err(peers[position].destroy_setup(check.get_check())));
             }
         }
         result
@@ -165,6 +189,6 @@ struct RoundPoints<G: Group> {
     own: [G::Point; 2],
     /// `R_j` and `Y_j` of each peer.
     inputs: [[G::Point; 2]; 2],
-    /// `Γ_1` and `Γ_2` of each peer.
-    outputs: [[G::Point; 2]; 2],
+    /// `Γ` of each check of the first peer, and then of the second.
+    outputs: Vec<G::Point>,
 }

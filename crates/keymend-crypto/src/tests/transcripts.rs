@@ -107,6 +107,12 @@ implement_to_bytes!(
     crate::dealing::PublicDealing: public => postcard::to_vec(public).unwrap()
 );
 
+impl ToBytes for Vec<crate::PointBytes> {
+    fn to_bytes(&self) -> Vec<u8> {
+        self.iter().flat_map(ToBytes::to_bytes).collect()
+    }
+}
+
 impl<T: ToBytes, const N: usize> ToBytes for [T; N] {
     fn to_bytes(&self) -> Vec<u8> {
         self.iter().flat_map(T::to_bytes).collect()

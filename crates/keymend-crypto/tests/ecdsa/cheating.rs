@@ -40,6 +40,7 @@ pub fn assert_destroys_setup(kind: VoleKind, cheat: impl FnOnce(&mut Fixture)) {
 
 fn assert_round2_destroys_setup(check: Check, edit: fn(&mut Round2Message)) {
     for kind in VoleKind::ALL {
+        let check = if kind == VoleKind::Base16 { Check::NonceInput } else { check };
         assert_destroys_setup(kind, |fixture| {
             let error = edit_round2(fixture, edit);
             assert_eq!(error, SigningError::PeerCheckFailed { peer: CHEATER, check });
@@ -94,7 +95,7 @@ fn check_4_detects_a_wrong_nonce_output() {
 fn check_5_detects_a_key_point_that_is_not_the_vole_input() {
     let edits: [fn(&mut Round2Message); 4] = [
         |message| message.input_offsets[1][31] ^= 1,
-        |message| message.output_points[1] = message.nonce_point,
+        |message| *message.output_points.last_mut().unwrap() = message.nonce_point,
         |message| message.key_point = message.nonce_point,
         |message| message.key_point.0[0] ^= 1,
     ];
@@ -158,7 +159,7 @@ fn destroys_the_setups_with_both_cheating_peers() {
     let mut fixture = Fixture::new(10);
     let (states, mut sent) = fixture.reach_round3();
     for [message, _] in &mut sent[1..] {
-        message.output_points.swap(0, 1);
+        message.output_points[0] = message.key_point;
     }
     assert!(run_round3((states, sent)).is_err());
     assert_eq!(fixture.list_destroyed_setups(), [(1, 2), (1, 3)]);
@@ -173,8 +174,10 @@ fn malformed_fields_name_the_sender_and_keep_the_setup() {
         [[0; 33], [0xff; 33], std::array::from_fn(|offset| if offset == 0 { 2 } else { 0xff })]
     {
         errors.push(edit_round2(&mut fixture, |message| message.key_point.0 = point));
-        errors.push(edit_round2(&mut fixture, |message| message.output_points[1].0 = point));
+        errors.push(edit_round2(&mut fixture, |message| message.output_points[0].0 = point));
     }
+    errors.push(edit_round2(&mut fixture, |message| message.output_points.clear()));
+    errors.push(edit_round2(&mut fixture, |message| message.output_points.push(message.key_point)));
     errors.push(edit_fragments(|[.., third]| third.numerator = [0xff; 32]));
     errors.push(edit_fragments(|[.., third]| third.denominator = [0xff; 32]));
     for error in errors {

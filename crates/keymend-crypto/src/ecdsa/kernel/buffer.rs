@@ -57,13 +57,17 @@ impl<T: Zeroed> Drop for SecretArray<T> {
     }
 }
 
-/// A byte, or nested arrays of bytes.
+/// An integer, or nested arrays of integers.
 pub trait Zeroed: Copy {
     /// The value with all bits clear.
     const ZERO: Self;
 }
 
 impl Zeroed for u8 {
+    const ZERO: Self = 0;
+}
+
+impl Zeroed for u64 {
     const ZERO: Self = 0;
 }
 

@@ -6,13 +6,10 @@
 
 use multiversion::{multiversion, target::target_cfg_f};
 
-use super::{
-    BitColumn, BitColumns, LeafSeeds, ScalarColumn, SecretArray, Seeds, UNUSED_BYTES, Values, Word,
-    xor_words,
-};
+use super::{BitColumn, BitColumns, ScalarColumn, SecretArray, Seeds, Values, Word};
 use crate::ecdsa::{
     hash::Digest,
-    parameters::{BASE_OT_COUNT, BLOCK_COUNT, DIGIT_BITS, LEAF_COUNT, PAD_WIDTH},
+    parameters::{BASE_OT_COUNT, PAD_WIDTH},
 };
 
 const INITIAL_VALUE: [u32; 4] = [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a];
@@ -48,40 +45,6 @@ pub fn expand_columns(key: &Digest, seeds: &Seeds, columns: &mut BitColumns) {
     }
 }
 
-/// Expands each seed `s_x` to a column `t_x`. For each block `b`, writes the sum of all its `t_x` to
-/// `totals[b]`, and the sum of those whose `x` has bit `n` set to `columns[4·b + n]`.
-#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
-pub fn expand_blocks(
-    key: &Digest,
-    seeds: &LeafSeeds,
-    totals: &mut [BitColumn; BLOCK_COUNT],
-    columns: &mut BitColumns,
-) {
-    const SKIPPED_SIZE: usize = UNUSED_BYTES.end - UNUSED_BYTES.start;
-    const WORD_COUNT: usize = (size_of::<BitColumn>() - SKIPPED_SIZE) / 4;
-    let mut words = SecretArray::<[[Word; LEAF_COUNT * BLOCK_COUNT]; WORD_COUNT]>::ZERO;
-    expand_values(key, seeds, &[0; 16], 0, &mut words);
-    for (word, leaves) in words.iter_mut().enumerate() {
-        let position = if 4 * word < UNUSED_BYTES.start { word } else { word + SKIPPED_SIZE / 4 };
-        let (leaves, _) = leaves.as_chunks_mut::<BLOCK_COUNT>();
-        // Each step sums the upper half, and folds it into the lower half for the remaining bits.
-        for bit in (0..DIGIT_BITS).rev() {
-            let (lower_half, upper_half) = leaves.split_at_mut(1 << bit);
-            let mut sum = [[0; 4]; BLOCK_COUNT];
-            for (lower, upper) in lower_half.iter_mut().zip(upper_half) {
-                xor_words(&mut sum, upper);
-                xor_words(lower, upper);
-            }
-            for block in 0..BLOCK_COUNT {
-                columns[DIGIT_BITS * block + bit].as_chunks_mut().0[position] = sum[block];
-            }
-        }
-        for block in 0..BLOCK_COUNT {
-            totals[block].as_chunks_mut().0[position] = leaves[0][block];
-        }
-    }
-}
-
 /// Expands each `value ⊕ shift` to three 256-bit integers. The indexes start at `first_index`.
 pub fn expand_pads<const N: usize>(
     key: &Digest,
@@ -92,26 +55,6 @@ pub fn expand_pads<const N: usize>(
 ) {
     let words = pads.as_flattened_mut().as_mut_array::<{ 8 * PAD_WIDTH }>();
     expand_values(key, values, shift, first_index, words.expect("a pad has 8 words"));
-}
-
-/// Hashes each of the first `2·HALF` `values` to 128 bits. The indexes start at `first_index`.
-#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
-pub(super) fn hash_values<const HALF: usize, const N: usize>(
-    key: &Digest,
-    values: &Values<N>,
-    first_index: u32,
-    hashes: &mut Values<N>,
-) {
-    let (key, has_avx512) = (read_key(key), target_cfg_f!(target_feature = "avx512f"));
-    for index in 0..HALF {
-        let first = read_message(values, &[0; 16], first_index, index);
-        let second = read_message(values, &[0; 16], first_index, HALF + index);
-        let blocks = compress_twice(&key, [&first, &second], [0, 0], has_avx512);
-        for word in 0..4 {
-            hashes[word][index] = blocks[0][word].to_le_bytes();
-            hashes[word][HALF + index] = blocks[1][word].to_le_bytes();
-        }
-    }
 }
 
 /// Expands each `value ⊕ shift` to `WORD_COUNT` words, which is at most two blocks.

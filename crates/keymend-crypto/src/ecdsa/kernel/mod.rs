@@ -18,9 +18,11 @@ macro_rules! unroll {
 }
 
 mod binary_field;
+mod blocks;
 mod buffer;
 mod expand;
 mod gadget;
+mod node_hash;
 mod scalars;
 #[cfg(test)]
 mod tests;
@@ -30,11 +32,12 @@ mod tree;
 pub use self::{
     binary_field::hash_columns,
     buffer::{SecretArray, SecretBuffer, Zeroed},
-    expand::{expand_blocks, expand_columns, expand_pads},
+    expand::{expand_columns, expand_pads},
     gadget::Gadget,
+    node_hash::expand_blocks,
     scalars::{ScalarColumn, add_selected, are_canonical, combine_columns, subtract_and_offset},
     transpose::transpose_columns,
-    tree::{DigitRows, DigitScalars, Digits, TreeKeys, build_trees, evaluate_trees},
+    tree::{DigitRows, DigitScalars, Digits, build_trees, evaluate_trees},
 };
 use super::parameters::{
     BASE_OT_COUNT, BLOCK_COUNT, DIGIT_BITS, DIGIT_COUNT, LEAF_COUNT, OT_COUNT,
@@ -73,11 +76,17 @@ pub type BitColumns = [BitColumn; BASE_OT_COUNT];
 pub type ChoiceMasks = [Word; OT_COUNT];
 
 /// Returns the value at `index`.
+#[inline(always)]
 pub fn read_value<const N: usize>(values: &Values<N>, index: usize) -> [u8; 16] {
-    std::array::from_fn(|offset| values[offset / 4][index][offset % 4])
+    let mut value = [0; 16];
+    for (word, words) in value.as_chunks_mut().0.iter_mut().zip(values) {
+        *word = words[index];
+    }
+    value
 }
 
 /// Stores `value` at `index`.
+#[inline(always)]
 pub fn write_value<const N: usize>(values: &mut Values<N>, index: usize, value: &[u8; 16]) {
     for (words, word) in values.iter_mut().zip(value.as_chunks().0) {
         words[index] = *word;
@@ -88,18 +97,6 @@ pub fn write_value<const N: usize>(values: &mut Values<N>, index: usize, value: 
 #[inline(always)]
 pub fn xor_into<const N: usize>(target: &mut [u8; N], source: &[u8; N]) {
     target.iter_mut().zip(source).for_each(|(target, source)| *target ^= source);
-}
-
-/// Like [`xor_into`], for words.
-///
-/// Without `black_box`, the compiler vectorizes the caller's loop instead, with slow gathers.
-#[inline(always)]
-fn xor_words<const N: usize>(target: &mut [Word; N], source: &[Word; N]) {
-    let source = *std::hint::black_box(source);
-    for index in 0..N {
-        let sum = u32::from_le_bytes(target[index]) ^ u32::from_le_bytes(source[index]);
-        target[index] = sum.to_le_bytes();
-    }
 }
 
 /// Converts each of the `choices` to a mask.

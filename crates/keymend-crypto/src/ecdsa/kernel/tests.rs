@@ -77,12 +77,6 @@ fn expansion_equals_keyed_blake3() {
         let value = u128::from_le_bytes(read_value(&rows, row)) ^ shift;
         assert_eq!(pad, expand_with_library::<96>(&key, value.to_le_bytes(), 7 + row));
     }
-    let mut hashes = Seeds::ZERO;
-    expand::hash_values::<64, 128>(&key, &seeds, 9, &mut hashes);
-    for index in 0..BASE_OT_COUNT {
-        let expected: [u8; 16] = expand_with_library(&key, read_value(&seeds, index), 9 + index);
-        assert_eq!(read_value(&hashes, index), expected);
-    }
 }
 
 #[test]
@@ -155,14 +149,24 @@ fn sums_of_leaves_equal_k256() {
         let (received, input) = (create_column(|_| sample()), reduce_bytes(&sample()));
         let ([mut correction, mut sender_output, mut receiver_output], group) =
             ([ScalarColumn::ZERO; 3], seed as usize % 7);
+        let sum_words = |get_weight: fn(u64) -> u64| {
+            pads.map(|words: [Word; 256]| {
+                std::array::from_fn(|lane| {
+                    let get_word =
+                        |leaf: u64| u64::from(u32::from_le_bytes(words[16 * leaf as usize + lane]));
+                    (0..16).map(|leaf| get_weight(leaf) * get_word(leaf)).sum()
+                })
+            })
+        };
+        let sums = &[sum_words(|_| 1), sum_words(|leaf| leaf)];
         tree::write_sender_rows(
-            &pads,
+            sums,
             &scalars::split_into_words(&input),
             group,
             &mut correction,
             &mut sender_output,
         );
-        tree::write_receiver_rows(&pads, &digits, group, &received, &mut receiver_output);
+        tree::write_receiver_rows(sums, &digits, group, &received, &mut receiver_output);
         for lane in 0..16 {
             let (row, digit) = (16 * group + lane, Scalar::from(u64::from(digits[lane][0])));
             let get_pad = |leaf: u64| read_scalar(&pads, 16 * leaf as usize + lane);
@@ -199,5 +203,33 @@ fn only_integers_below_the_group_order_are_canonical() {
         let column: ScalarColumn =
             create_column(|row| if row == OT_COUNT - 1 { value } else { [1; 32] });
         assert_eq!(are_canonical(&column), reduce_bytes(&value).to_bytes()[..] == value[..]);
+    }
+}
+
+/// The last back end is the `aes` crate. The transcripts compare the first with Python's AES.
+#[test]
+fn aes_back_ends_agree() {
+    let rng = &mut ChaCha20Rng::seed_from_u64(3);
+    let (key, delta, seeds, rows): ([u8; 32], [u8; 16], LeafSeeds, DigitRows) = rng.random();
+    let digits = [(); DIGIT_COUNT].map(|()| [rng.random_range(0..16), 0, 0, 0]);
+    let results = [0, 1, 2, 3].map(|skipped_count| {
+        blocks::SKIPPED_COUNT.set(skipped_count);
+        let (mut totals, mut columns, mut trees) = (Zeroed::ZERO, Zeroed::ZERO, Zeroed::ZERO);
+        let [mut corrections, mut sent, mut received] = [DigitScalars::ZERO; 3];
+        expand_blocks(&key, &seeds, &mut totals, &mut columns);
+        build_trees(
+            &key,
+            &rows,
+            &delta,
+            &[Scalar::ONE; 3],
+            &mut trees,
+            &mut corrections,
+            &mut sent,
+        );
+        evaluate_trees(&key, &rows, &digits, &trees, &corrections, &mut received);
+        (totals, columns, trees, corrections, sent, received)
+    });
+    for (skipped_count, result) in results.iter().enumerate() {
+        assert!(*result == results[3], "skipped_count {skipped_count}");
     }
 }

@@ -17,7 +17,7 @@ use crate::ecdsa::{
     hash::{Digest, hash_parts, sample_bytes},
     kernel::{
         self, ChoiceMasks, DigitRows, DigitScalars, Digits, Gadget, Rows, ScalarColumn,
-        SecretArray, SecretBuffer, TreeKeys, Zeroed,
+        SecretArray, SecretBuffer, Zeroed,
     },
     parameters::{DIGIT_BITS, DIGIT_COUNT, INPUT_COUNT, PAD_WIDTH},
 };
@@ -50,7 +50,7 @@ pub(super) fn send_inputs(
     message.resize(BODY_SIZE, 0);
     let (tree_corrections, corrections) = message.split_at_mut(TREE_CORRECTIONS_SIZE);
     kernel::build_trees(
-        &derive_tree_keys(pad_key),
+        &derive_tree_key(pad_key),
         &rows,
         &extension.delta,
         inputs,
@@ -77,7 +77,7 @@ pub(super) fn receive_outputs(
     select_rows(&extension.rows, &mut rows);
     select_digits(&extension.choices, &mut digits);
     kernel::evaluate_trees(
-        &derive_tree_keys(pad_key),
+        &derive_tree_key(pad_key),
         &rows,
         &digits,
         read_arrays(tree_corrections).ok_or(Rejection::Malformed)?,
@@ -95,12 +95,9 @@ pub(super) fn receive_outputs(
     }))
 }
 
-/// S10: both hashes depend on `K`. With a fixed key, two requests would reveal `Δ`.
-pub(super) fn derive_tree_keys(pad_key: &Digest) -> TreeKeys {
-    TreeKeys {
-        inner: hash_parts("digit tree node", &[pad_key]),
-        leaf: hash_parts("digit tree leaf", &[pad_key]),
-    }
+/// S10: the trees' hash depends on `K`. With a fixed key, two requests would reveal `Δ`.
+pub(super) fn derive_tree_key(pad_key: &Digest) -> Digest {
+    hash_parts("digit trees", &[pad_key])
 }
 
 pub(super) fn expand_gadget(seed: &[u8; 32]) -> Gadget<DIGIT_COUNT> {

@@ -84,7 +84,7 @@ pub(super) struct ReceiverSecrets {
     pub factor: Scalar,
     /// `d'`.
     outputs: [Scalar; INPUT_COUNT],
-    /// Round 1 reveals it.
+    /// It need not stay secret after check 2.
     pub gadget_seed: [u8; 32],
 }
 
@@ -99,9 +99,9 @@ pub struct SenderVole {
 struct SenderSecrets {
     /// `a'`.
     inputs: [Scalar; INPUT_COUNT],
-    /// `c` of the binary VOLE.
+    /// `c`, unless there are `rows`.
     outputs: [Scalar; INPUT_COUNT],
-    /// Replaces `outputs` in the base-16 VOLE.
+    /// The base-16 VOLE has them until its gadget seed arrives.
     #[zeroize(skip)]
     rows: Option<base16::SenderRows>,
 }
@@ -178,13 +178,18 @@ impl PendingVole {
 
 impl ReceiverVole {
     /// Returns the setup on which the VOLE was computed. Once that is destroyed, the VOLE is useless.
-    pub fn get_setup(&self) -> &PairSetup {
+    pub fn get_setup(&self) -> &Arc<PairSetup> {
         &self.setup
     }
 
     /// Returns [`VoleResponse::number`].
     pub const fn get_number(&self) -> u64 {
         self.number
+    }
+
+    /// Returns the argument of the sender's [`SenderVole::apply_gadget`].
+    pub fn get_gadget_seed(&self) -> [u8; 32] {
+        self.secrets.gadget_seed
     }
 
     /// Returns copies of `χ` and `d'`, for the leak checks.
@@ -208,7 +213,7 @@ impl ReceiverVole {
 
 impl SenderVole {
     /// Returns the setup on which the VOLE was computed. Once that is destroyed, the VOLE is useless.
-    pub fn get_setup(&self) -> &PairSetup {
+    pub fn get_setup(&self) -> &Arc<PairSetup> {
         &self.setup
     }
 
@@ -217,11 +222,20 @@ impl SenderVole {
         self.number
     }
 
-    /// Returns copies of `a'`, and of the binary VOLE's `c`, for the leak checks.
+    /// Returns copies of `a'`, and of `c` if it is known, for the leak checks.
     pub fn expose_secrets(&self) -> Vec<SecretScalar> {
         let SenderSecrets { inputs, outputs, rows } = &*self.secrets;
         let outputs = outputs.iter().filter(|_| rows.is_none());
         inputs.iter().chain(outputs).map(SecretScalar::from_scalar).collect()
+    }
+
+    /// Computes `c`, which reduces a base-16 half from 7.3 KB to 128 bytes. Round 2 does so at the latest.
+    ///
+    /// S10: only the first `gadget_seed` has an effect.
+    pub fn apply_gadget(&mut self, gadget_seed: &[u8; 32]) {
+        if let Some(rows) = self.secrets.rows.take() {
+            self.secrets.outputs = *rows.apply_gadget(gadget_seed);
+        }
     }
 
     /// Replaces the random inputs with `inputs`.
@@ -230,11 +244,8 @@ impl SenderVole {
         inputs: &[Scalar; INPUT_COUNT],
         gadget_seed: &[u8; 32],
     ) -> SenderResult {
-        let secrets = &mut *self.secrets;
-        let outputs = match secrets.rows.take() {
-            Some(rows) => rows.apply_gadget(gadget_seed),
-            None => Zeroizing::new(secrets.outputs),
-        };
+        self.apply_gadget(gadget_seed);
+        let (secrets, outputs) = (&*self.secrets, Zeroizing::new(self.secrets.outputs));
         let input_offsets =
             [0, 1].map(|index| (inputs[index] - secrets.inputs[index]).to_bytes().into());
         SenderResult { outputs, input_offsets }

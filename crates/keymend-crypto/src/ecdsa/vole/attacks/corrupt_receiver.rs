@@ -2,6 +2,10 @@
 
 use std::{array, collections::BTreeSet};
 
+use aes::{
+    Aes128,
+    cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit},
+};
 use bytes::Bytes;
 use k256::Scalar;
 use rand::Rng;
@@ -129,7 +133,7 @@ impl Signers {
         move |delta| {
             let mut leaves = record.compute_leaves(0);
             leaves[record.get_digit(0)] ^= delta;
-            let key = base16::derive_tree_keys(&record.pad_key).leaf;
+            let key = base16::derive_tree_key(&record.pad_key);
             let pads = leaves.iter().enumerate().map(|(index, leaf)| {
                 let mut pad = hash_node(&key, *leaf, [0, 4, index]);
                 pad.reverse();
@@ -181,7 +185,7 @@ impl Record {
 
     /// Returns the receiver's leaves. The one at its digit is wrong by `Δ`.
     fn compute_leaves(&self, digit_index: usize) -> Vec<u128> {
-        let key = base16::derive_tree_keys(&self.pad_key).inner;
+        let key = base16::derive_tree_key(&self.pad_key);
         let get_row =
             |level: usize| u128::from_le_bytes(kernel::read_value(&self.rows[level], digit_index));
         let mut nodes = vec![get_row(0); 2];
@@ -202,10 +206,76 @@ impl Record {
     }
 }
 
-fn hash_node(key: &Digest, node: u128, [digit_index, level, node_index]: [usize; 3]) -> Digest {
-    let index =
-        [16 * node_index + digit_index % 16, digit_index / 16, level, 0].map(|byte| byte as u8);
-    blake3::keyed_hash(key, &[&node.to_le_bytes()[..], &index].concat()).into()
+/// Returns the AES key and the offset `w ⊕ position` of a node.
+fn derive_node_cipher(
+    key: &Digest,
+    [digit_index, level, node_index]: [usize; 3],
+) -> (Aes128, u128) {
+    let [key, offset] = [0, 1].map(|half| u128::from_le_bytes(key.as_chunks().0[half]));
+    let cipher = Aes128::new(&(key ^ digit_index as u128).to_le_bytes().into());
+    (cipher, offset ^ (level << 16 | node_index << 8) as u128)
+}
+
+fn encrypt_value(cipher: &Aes128, value: u128) -> u128 {
+    let mut block = value.to_le_bytes().into();
+    cipher.encrypt_block(&mut block);
+    u128::from_le_bytes(block.into())
+}
+
+/// Returns `σ(node)`.
+fn mix_halves(node: u128) -> u128 {
+    node << 64 | (node ^ node >> 64) & u128::from(u64::MAX)
+}
+
+/// Returns the first two blocks of the hash.
+fn hash_node(key: &Digest, node: u128, position: [usize; 3]) -> Digest {
+    let (cipher, offset) = derive_node_cipher(key, position);
+    let blocks = [0, 1].map(|counter| {
+        let input = mix_halves(node) ^ offset ^ counter;
+        (encrypt_value(&cipher, input) ^ input).to_le_bytes()
+    });
+    *blocks.as_flattened().as_array().unwrap()
+}
+
+/// The first tree correction contains the hash of the node that the receiver lacks, which is its row
+/// XOR `Δ`. The next choice bit determines whether the correction also contains `Δ`. So the receiver
+/// can decrypt it if the hash lacks `σ` or its final XOR, for one value of that bit each.
+#[test]
+fn invertible_tree_hash_reveals_the_key() {
+    for lacks_mixing in [false, true] {
+        assert_extracts_key(|signers, victim| {
+            let solve_with_delta = signers.record_signature();
+            let mut request_inputs = signers.sample_request_inputs();
+            // The digit is 0 or 2, so the receiver lacks node 0 of level 1.
+            request_inputs.choices[0] = u8::from(lacks_mixing) << 1;
+            let (record, _) = signers.compute_vole(request_inputs, Victim::Real, Reuse::default());
+            let key = base16::derive_tree_key(&record.pad_key);
+            let [first_row, second_row] =
+                [0, 1].map(|level| u128::from_le_bytes(kernel::read_value(&record.rows[level], 0)));
+            let (cipher, offset) = derive_node_cipher(&key, [0, 1, 0]);
+            let delta = u128::from_le_bytes(signers.deltas[0]);
+            let known_hash =
+                u128::from_le_bytes(hash_node(&key, first_row, [0, 1, 1]).as_chunks().0[0]);
+            // The missing hash, XOR `Δ` if the second choice bit is set.
+            let masked_hash = match (victim, lacks_mixing) {
+                (Victim::Real, _) => record.get_tree_correction(0, 1) ^ second_row ^ known_hash,
+                (Victim::BreaksRule, false) => {
+                    encrypt_value(&cipher, mix_halves(first_row ^ delta) ^ offset)
+                }
+                (Victim::BreaksRule, true) => {
+                    let input = first_row ^ delta ^ offset;
+                    encrypt_value(&cipher, input) ^ input ^ delta
+                }
+            };
+            let known_input = if lacks_mixing { first_row ^ offset } else { 0 };
+            let mut block = (masked_hash ^ known_input).to_le_bytes().into();
+            cipher.decrypt_block(&mut block);
+            let input = u128::from_le_bytes(block.into()) ^ offset;
+            // `σ` has order 3.
+            let node = if lacks_mixing { input } else { mix_halves(mix_halves(input)) };
+            Some(solve_with_delta(node ^ first_row))
+        });
+    }
 }
 
 /// Two requests differ in one choice bit, so their first tree corrections differ by `Δ`. This covers
@@ -342,10 +412,8 @@ fn continuing_after_a_failed_check_1_reveals_the_key() {
 fn tree_hashes_depend_on_their_position() {
     let (mut tree_corrections, [mut corrections, mut outputs]) =
         (Zeroed::ZERO, [DigitScalars::ZERO; 2]);
-    let keys = base16::derive_tree_keys(&[1; 32]);
-    assert_ne!(keys.inner, keys.leaf);
     kernel::build_trees(
-        &keys,
+        &base16::derive_tree_key(&[1; 32]),
         &DigitRows::ZERO,
         &[0; 16],
         &[Scalar::ZERO; 3],
@@ -357,4 +425,24 @@ fn tree_hashes_depend_on_their_position() {
         .iter()
         .flat_map(|level| (0..DIGIT_COUNT).map(|index| kernel::read_value(level, index)));
     assert_eq!(sums.collect::<BTreeSet<_>>().len(), 3 * DIGIT_COUNT);
+}
+
+/// Two gadget vectors for one VOLE would need 512 bits of `χ` from 448 choice bits.
+#[test]
+fn later_gadget_seed_has_no_effect() {
+    run_on_real_backends(|rng| {
+        let [(receiver, _), (_, mut sender)] =
+            DealtPair::new(VoleKind::Base16, rng).create_voles(rng);
+        sender.apply_gadget(&receiver.get_gadget_seed());
+        sender.apply_gadget(&[1; 32]);
+        let inputs = [(); 2].map(|()| sample_scalar(rng));
+        let result = sender.derandomize(&inputs, &[2; 32]);
+        let outputs = receiver.derandomize(&result.input_offsets).unwrap();
+        for index in 0..2 {
+            assert_eq!(
+                result.outputs[index] + outputs[index],
+                inputs[index] * receiver.secrets.factor
+            );
+        }
+    });
 }

@@ -41,9 +41,9 @@ impl Draft {
             corrections: Zeroed::ZERO,
             rows: Zeroed::ZERO,
         };
-        let keys = base16::derive_tree_keys(&pad_key);
+        let key = base16::derive_tree_key(&pad_key);
         kernel::build_trees(
-            &keys,
+            &key,
             &rows,
             &extension.delta,
             &[Scalar::ZERO; 3],
@@ -228,9 +228,9 @@ fn challenge_without_the_corrections_accepts_inconsistent_inputs() {
             (DigitRows::ZERO, Digits::ZERO, DigitScalars::ZERO);
         base16::select_rows(&pending.extension.rows, &mut rows);
         base16::select_digits(&pending.extension.choices, &mut digits);
-        let keys = base16::derive_tree_keys(&draft.pad_key);
+        let key = base16::derive_tree_key(&draft.pad_key);
         kernel::evaluate_trees(
-            &keys,
+            &key,
             &rows,
             &digits,
             &draft.tree_corrections,
@@ -275,9 +275,9 @@ fn inconsistent_tree_causes_only_a_selective_failure() {
         // The sender takes as its rows those of a receiver whose digits are all 0.
         let (mut rows, mut digits) = (DigitRows::ZERO, Digits::ZERO);
         base16::select_rows(&sender.accept_request(&request).unwrap().unwrap().rows, &mut rows);
-        let keys = base16::derive_tree_keys(&draft.pad_key);
+        let key = base16::derive_tree_key(&draft.pad_key);
         kernel::evaluate_trees(
-            &keys,
+            &key,
             &rows,
             &digits,
             &draft.tree_corrections,
