@@ -9,11 +9,12 @@ With libsecp256k1, the curve was 40% of a three-holder signature's cryptography.
 DKLs23 sends `Γ_m = c_m·G` for both inputs, and checks `χ·R_j = d_1·G + Γ_1` and `χ·Y_j = d_2·G + Γ_2`. The sender now sends their combination, and the receiver checks one equation:
 
 ```
-ρ = the first 128 bits of H(session identifier, sender, recipient, R_j, Y_j, δ_1, δ_2)
+ρ = a + λ·b, for 64-bit a and b from H(session identifier, sender, recipient, R_j, Y_j, δ_1, δ_2)
 Γ = (c_1 + ρ·c_2)·G                    χ·(R_j + ρ·Y_j) = (d_1 + ρ·d_2)·G + Γ
 ```
 
-A signer computes 6 fixed-base products, 2 secret variable-base products and 2 public ones of half the length.
+A signer computes 6 fixed-base products, 2 secret variable-base products and 2 public ones. `λ` is the curve's endomorphism, so those take 64 doublings.
+Its lattice has no vector below `2^127`, so `ρ` has `2^128` values.
 
 ## Argument
 
@@ -36,3 +37,4 @@ A failure still identifies the sender and destroys the setup.
 |---|---|
 | The receiver alone combines the two checks, with a random 80-bit weight | Not built. It changes no message, but by count saves 60 µs per signer instead of 140 |
 | One equation for both peers | Not built: a failure would identify nobody, and two corrupt peers know `χ_1 − χ_2` from the two `ψ` |
+| The combination with the binary VOLE too | Rejected by a model review, which accepted the argument: the baseline mode exists to follow the paper |

@@ -43,4 +43,7 @@ Without `σ`, the case `b = 1` would give the receiver `E(z)` itself, and one de
 |---|---|
 | One key per VOLE, with `π(π(X) ⊕ tweak) ⊕ π(X)` | Not built. One query tests about 1,000 targets, which defeats the rule that each hash covers its position |
 | One key per 16 digits | Not built: 144 targets |
-| One key per digit | Built |
+| One key per digit, through the `aes` crate | Slower than BLAKE3 with AVX-512: 6 VOLEs took at least 1,643 µs on a busy Ice Lake. Its VAES back ends need 30 or 64 blocks under one key, and broadcast the round keys in each call. It remains the fallback for other processors |
+| One key per digit, with one tree per lane of a vector and a vectorized key schedule | Built: 533 µs on that machine |
+
+A model review accepted the argument.

@@ -69,6 +69,7 @@ fn get_drop_label(cause: DropCause) -> (&'static str, &'static str) {
 
 fn get_urgency_label(urgency: Urgency) -> (&'static str, &'static str) {
     let value = match urgency {
+        Urgency::Surplus => "surplus",
         Urgency::Reserve => "reserve",
         Urgency::Replacement => "replacement",
         Urgency::Awaited => "awaited",

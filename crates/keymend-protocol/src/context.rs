@@ -51,6 +51,8 @@ pub(crate) struct Context {
     pub(crate) rng: ChaCha12Rng,
     pub(crate) entropy: EntropySource,
     pub(crate) is_audit_available: bool,
+    /// R9: whether this blank node has repairs left, as of the last tick or new scheme.
+    pub(crate) is_rebuilding: bool,
     /// R11: whether repairs need the whole link, as of the last tick or new scheme.
     pub(crate) is_rebuild_link_bound: bool,
     pub(crate) exhausted_audit_accounts: std::collections::BTreeSet<crate::AuditAccount>,
@@ -105,6 +107,7 @@ impl Context {
             time,
             started_at: time.monotonic,
             is_audit_available: true,
+            is_rebuilding: false,
             is_rebuild_link_bound: false,
             exhausted_audit_accounts: Default::default(),
             alarm_count: 0,

@@ -78,6 +78,8 @@ pub struct Limits {
     pub five_holder_sessions_per_peer: usize,
     /// VOLEs that this node holds or awaits as the receiver, per peer (S10).
     pub voles_per_peer: usize,
+    /// The size to which such a pool grows with spare CPU time. A VOLE takes about 200 bytes per node.
+    pub surplus_voles_per_peer: usize,
     /// The ECDSA requests per second that such a pool covers while it is idle.
     pub min_vole_demand: usize,
     /// Requests that this node has forwarded to a holder. One client can fill half of it.
@@ -142,6 +144,7 @@ impl Default for Limits {
             ecdsa_sessions: 1024,
             five_holder_sessions_per_peer: 2048,
             voles_per_peer: 256,
+            surplus_voles_per_peer: 8192,
             min_vole_demand: 64,
             forwarded_requests: 4 * MAX_BATCH_SIZE,
             unverified_requests: 2 * MAX_BATCH_SIZE,

@@ -116,6 +116,7 @@ impl Node {
             node.dispatch_events();
         }
         node.reconciler.plan_range_pass(&node.context);
+        node.context.is_rebuilding = node.reconciler.has_rebuild_work();
         node.context.is_rebuild_link_bound = node.reconciler.is_rebuild_link_bound(&node.context);
         link::start_links(&mut node.context);
         node.dispatch_events();
@@ -690,6 +691,7 @@ impl Node {
 
     fn maintain_signing(&mut self) {
         let is_recovered = self.reconciler.is_recovery_complete(&self.context);
+        self.context.is_rebuilding = self.reconciler.has_rebuild_work();
         self.context.is_rebuild_link_bound = self.reconciler.is_rebuild_link_bound(&self.context);
         self.signing.handle_tick(&mut self.context, is_recovered);
     }

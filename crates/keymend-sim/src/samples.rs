@@ -169,6 +169,10 @@ fn derive_rare_messages(message: &Message) -> Vec<Message> {
             let others = [
                 SignMessage::EcdsaCancel { attempt_id },
                 SignMessage::Vole(VoleMessage::Erased),
+                SignMessage::Vole(VoleMessage::Missing {
+                    setup_id: keymend_crypto::ecdsa::SetupId([1; 32]),
+                    numbers: 1..=2,
+                }),
                 SignMessage::Probe,
                 SignMessage::ProbeAck { is_recovered: true, is_idle: false },
                 SignMessage::Setup {

@@ -52,9 +52,11 @@ impl Reconciler {
 
     /// R11: returns whether this node is being rebuilt, and its link has shown no spare capacity.
     pub(crate) fn is_rebuild_link_bound(&self, context: &Context) -> bool {
-        self.tracker.is_blank()
-            && (self.range_pass.is_some() || self.has_pending_keys())
-            && self.traffic.may_be_saturated(context)
+        self.has_rebuild_work() && self.traffic.may_be_saturated(context)
+    }
+
+    pub(crate) fn has_rebuild_work(&self) -> bool {
+        self.tracker.is_blank() && (self.range_pass.is_some() || self.has_pending_keys())
     }
 
     pub(super) fn has_pending_keys(&self) -> bool {

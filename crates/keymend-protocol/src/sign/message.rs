@@ -1,5 +1,6 @@
 //! The peer messages of signing.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -183,8 +184,10 @@ pub enum VoleMessage {
     /// Answers the request at `index` of a refill. Each has its own frame, so that a small message
     /// waits for no whole refill.
     Response { refill_id: u64, index: u8, urgency: Urgency, response: VoleResponse },
-    /// The sender of this message lacks halves for which the recipient may still hold the other ones.
+    /// The sender of this message has erased all its halves as the VOLEs' sender.
     Erased,
+    /// It lacks these halves, the first of which a round 1 has named.
+    Missing { setup_id: SetupId, numbers: RangeInclusive<u64> },
 }
 
 /// The receiver's requests for a batch of VOLEs.
@@ -200,12 +203,17 @@ pub struct RefillRequest {
     pub demand_per_second: u32,
     /// One OT extension request per VOLE.
     pub requests: Vec<Bytes>,
+    /// The number and the gadget seed of each VOLE of the setup that has passed check 2 since the
+    /// previous request.
+    pub gadget_seeds: Vec<(u64, [u8; 32])>,
 }
 
 /// Determines the priority of a refill's jobs and frames on both nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
-    /// It enlarges the pool. Its jobs are paced, and its frames have the background priority.
+    /// It fills the pool beyond its reserve. Its jobs and frames have the background priority.
+    Surplus,
+    /// It enlarges the reserve. Its jobs are paced, and its frames have the background priority.
     Reserve,
     /// It replaces VOLEs that signatures have used. Its jobs have the signing priority.
     Replacement,

@@ -39,6 +39,7 @@ pub(super) fn draw_limits(rng: &mut impl Rng, probability: f64) -> Limits {
         (&mut limits.ecdsa_sessions, 1),
         (&mut limits.voles_per_peer, 1),
         (&mut limits.min_vole_demand, 0),
+        (&mut limits.surplus_voles_per_peer, 0),
         (&mut limits.forwarded_requests, 1),
         (&mut limits.unverified_requests, 1),
         (&mut limits.open_listings, 1),

@@ -161,9 +161,10 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "requests timed out")]
     fn keeps_signing_on_saturated_links() {
-        for holder_count in [3, 4] {
+        for (holder_count, interval_ms) in [(3, 16), (4, 16), (4, 15), (4, 17), (4, 14), (4, 18)] {
             let mut fixture = create_fixture_with_bandwidth(holder_count, 10);
-            let count = count_sustained_signatures(&mut fixture, Duration::from_millis(16));
+            let count =
+                count_sustained_signatures(&mut fixture, Duration::from_millis(interval_ms));
             assert!(count >= 96, "{count} signatures by {holder_count} holders");
         }
     }

@@ -179,26 +179,61 @@ fn erases_the_pools_after_a_suspension() {
     assert!(!replay_round1(&mut fixture, &messages, victim));
 }
 
-/// A peer that requests VOLEs and never uses them loses its oldest ones.
-#[test]
-fn bounds_the_halves_that_a_peer_can_request() {
-    let mut fixture = start_compact_holders();
-    let (refill, victim) = (record_refill(&mut fixture), fixture.peers[0]);
-    let messages = withhold_attempt(&mut fixture, victim);
+/// Repeats `refill` until `victim` has answered 2,000 more VOLEs. With `sends_seeds`, those become compact.
+fn request_unused_voles(
+    fixture: &mut Fixture,
+    mut refill: RefillRequest,
+    victim: NodeId,
+    sends_seeds: bool,
+) {
     let limit = Limits::default().voles_per_peer;
-    for _ in 0..2 {
-        fixture.take_messages();
+    fixture.take_messages();
+    for _ in 0..8 {
         for _ in 0..limit {
             let message = SignMessage::Vole(VoleMessage::Request(refill.clone()));
             fixture.cluster.inject_message(fixture.coordinator, victim, message);
+            refill.gadget_seeds.clear();
         }
         fixture.cluster.run_for(SECOND / 10);
-        let response_count =
-            fixture.take_messages().iter().filter(|(.., message)| is_response(message)).count();
-        assert!((limit..2 * limit).contains(&response_count), "{response_count} responses");
+        let get_seed = |(.., message): Envelope| match message {
+            SignMessage::Vole(VoleMessage::Response { response, .. }) => {
+                Some((response.number, [0; 32]))
+            }
+            _ => None,
+        };
+        let seeds: Vec<_> = fixture.take_messages().into_iter().filter_map(get_seed).collect();
+        assert!((limit..2 * limit).contains(&seeds.len()), "{} responses", seeds.len());
+        refill.gadget_seeds = if sends_seeds { seeds } else { Vec::new() };
     }
-    assert!(!replay_round1(&mut fixture, &messages, victim));
-    assert!(fixture.sign_payload() < DEADLINE);
+}
+
+/// Starts three holders whose pools have no surplus.
+fn start_holders_without_surplus() -> Fixture {
+    let limits = Limits { surplus_voles_per_peer: 0, min_vole_demand: 300, ..Limits::default() };
+    let mut fixture = start_five_holders(LOCAL_DELAY, limits);
+    fixture.keep_three_holders();
+    fixture.take_messages();
+    fixture
+}
+
+/// A peer that requests VOLEs and never uses them loses its oldest ones, large or compact.
+#[test]
+fn bounds_the_halves_that_a_peer_can_request() {
+    for sends_seeds in [false, true] {
+        let mut fixture = start_holders_without_surplus();
+        fixture.set_interceptor(move |_, _, message| {
+            if let SignMessage::Vole(VoleMessage::Request(request)) = message {
+                request.gadget_seeds.retain(|_| sends_seeds);
+            }
+            true
+        });
+        sign_steadily(&mut fixture, 40, SECOND / 100);
+        let (refill, victim) = (record_refill(&mut fixture), fixture.peers[0]);
+        let messages = withhold_attempt(&mut fixture, victim);
+        request_unused_voles(&mut fixture, refill, victim, sends_seeds);
+        assert!(!replay_round1(&mut fixture, &messages, victim));
+        assert!(fixture.sign_payload() < DEADLINE);
+    }
 }
 
 /// S3: one batch could otherwise test many guesses of `Δ`.
@@ -249,7 +284,7 @@ fn pair_uses_the_base16_vole_only_if_both_nodes_are_compact() {
 
 #[test]
 fn signature_takes_at_most_125_kilobytes_with_its_refills() {
-    let mut fixture = start_compact_holders();
+    let mut fixture = start_holders_without_surplus();
     let count_bytes = |fixture: &Fixture| -> usize {
         fixture
             .cluster
@@ -393,4 +428,82 @@ fn replaces_only_the_voles_that_were_used() {
     sign_steadily(&mut fixture, 300, SECOND / 1000);
     let count = count_requested_voles(&fixture.take_messages(), Urgency::Replacement);
     assert!((1..=6 * (300 + 8)).contains(&count), "{count}");
+}
+
+/// Loses every refill from now on, and returns how many requests then sign in time, one by one.
+fn count_pooled_signatures(fixture: &mut Fixture) -> usize {
+    fixture.set_interceptor(|_, _, message| !matches!(message, SignMessage::Vole(_)));
+    let is_timely = |fixture: &mut Fixture| {
+        let handle = fixture.start_requests(1)[0];
+        let (result, latency) = fixture.wait_for_result(handle);
+        result.is_ok() && latency < DEADLINE
+    };
+    (0..).take_while(|_| is_timely(fixture)).count()
+}
+
+/// One replayed round 1 names a half that its recipient lacks.
+#[test]
+fn missing_half_discards_no_other_vole() {
+    let mut fixture = start_compact_holders();
+    sign_steadily(&mut fixture, 20, SECOND / 100);
+    fixture.cluster.run_for(SECOND);
+    fixture.take_messages();
+    fixture.sign_payload();
+    let (victim, messages) = (fixture.peers[0], fixture.take_messages());
+    fixture.set_interceptor(|_, _, message| !is_response(message));
+    assert!(!replay_round1(&mut fixture, &messages, victim));
+    assert!(count_pooled_signatures(&mut fixture) >= 4);
+}
+
+/// The victim evicts the 30 halves that the coordinator has pooled: the last batch with its seeds.
+#[test]
+fn refusal_discards_the_range_of_voles_that_the_sender_lacks() {
+    let mut fixture = start_holders_without_surplus();
+    let (refill, victim) = (record_refill(&mut fixture), fixture.peers[0]);
+    fixture.cluster.run_for(SECOND);
+    request_unused_voles(&mut fixture, refill, victim, true);
+    sign_steadily(&mut fixture, 20, SECOND / 10);
+    let is_refusal = |(.., message): &Envelope| matches!(message, SignMessage::Refusal { .. });
+    let count = fixture.take_messages().into_iter().filter(is_refusal).count();
+    assert!((1..=2).contains(&count), "{count}");
+}
+
+/// While 3 holders sign, each pool grows by half of its use, beyond the limit of large halves.
+#[test]
+fn pools_grow_during_an_outage() {
+    let mut fixture = start_compact_holders();
+    sign_steadily(&mut fixture, 1700, SECOND / 500);
+    let count = count_pooled_signatures(&mut fixture);
+    assert!((800..=1000).contains(&count), "{count}");
+}
+
+/// 3,400 signatures by five holders earn each of the 20 pools 16 VOLEs beyond its reserve.
+#[test]
+fn healthy_holders_fill_their_pools_with_a_tenth_of_a_vole_per_signature() {
+    let mut fixture = start_five_holders(LOCAL_DELAY, Limits::default());
+    fixture.cluster.run_for(4 * SECOND);
+    sign_steadily(&mut fixture, 200, SECOND / 100);
+    fixture.take_messages();
+    sign_steadily(&mut fixture, 3400, SECOND / 100);
+    let refills = fixture.take_messages();
+    let vole_count: usize =
+        refills.iter().filter_map(get_refill).map(|refill| refill.requests.len()).sum();
+    assert!(vole_count <= 450, "{vole_count}");
+    fixture.keep_three_holders();
+    let count = count_pooled_signatures(&mut fixture);
+    assert!(count >= 19, "{count}");
+}
+
+/// R9: the replacement cannot store its share, so it keeps recovering.
+#[test]
+fn surplus_is_consumed_without_refills_while_a_peer_recovers() {
+    let mut fixture = start_compact_holders();
+    sign_steadily(&mut fixture, 1000, SECOND / 200);
+    let replaced = fixture.peers[2];
+    fixture.cluster.replace_node(replaced);
+    fixture.cluster.set_disk_step_time(replaced, 10 * SECOND);
+    fixture.cluster.run_for(SECOND / 10);
+    fixture.take_messages();
+    assert!(sign_steadily(&mut fixture, 400, SECOND / 200) < DEADLINE);
+    assert_eq!(fixture.take_messages().iter().filter_map(get_refill).count(), 0);
 }

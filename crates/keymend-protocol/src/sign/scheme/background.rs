@@ -6,14 +6,18 @@
 use std::time::Duration;
 
 use super::{SchemeResult, Schemes};
+use crate::health::ShareState;
 use crate::schedule::JobResult;
-use crate::sign::SigningTimer;
+use crate::sign::{SigningTimer, Urgency};
 use crate::{Context, Instant, NodeId, Priority};
 
 /// The pause after a job, as a multiple of its duration: at most a fifth of a core.
 const PAUSE_FACTOR: u32 = 4;
 /// Limits the effect of a process that was paused during a job.
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// R9: pools consume their surplus while a new process of the cell recovers, but for at most this
+/// long, because a recovery can be blocked.
+const MAX_REPAIR_PRIORITY: Duration = Duration::from_secs(60);
 
 /// The slot of the paced jobs.
 #[derive(Default)]
@@ -23,33 +27,55 @@ pub(super) struct Pacer {
     started_at: Instant,
     /// Whether this node's recovery was complete at the last tick.
     pub(super) is_recovered: bool,
+    /// Until then, no surplus is refilled.
+    pub(super) repair_deadline: Instant,
 }
 
 impl Pacer {
+    pub(super) fn record_new_process(&mut self, now: Instant) {
+        self.repair_deadline = now + MAX_REPAIR_PRIORITY;
+    }
+
+    pub(super) fn handle_tick(&mut self, context: &Context, is_recovered: bool) {
+        self.is_recovered = is_recovered;
+        let peer_ids = context.links.get_cell_peers().iter();
+        let mut conditions = peer_ids.filter_map(|peer_id| context.find_condition(*peer_id));
+        if context.get_now() < self.repair_deadline
+            && is_recovered
+            && conditions.all(|condition| condition.shares != ShareState::Recovering)
+        {
+            self.repair_deadline = context.get_now();
+        }
+    }
+
     pub(super) fn has_free_slot(&self) -> bool {
         self.occupant.is_none()
     }
 }
 
 impl Schemes {
-    /// Starts a job for the setup or the pool with `peer_id`. It never runs on the event loop. If it
-    /// `is_paced`, the slot must be free.
+    /// Starts a job for the setup or the pool with `peer_id`. It never runs on the event loop. For
+    /// [`Urgency::Reserve`], the slot must be free.
     pub(super) fn start_pair_job(
         &mut self,
         context: &mut Context,
         peer_id: NodeId,
-        is_paced: bool,
+        urgency: Urgency,
         cost: Duration,
         work: impl FnOnce() -> SchemeResult + Send + 'static,
     ) {
-        if is_paced {
-            (self.pacer.occupant, self.pacer.started_at) = (Some(peer_id), context.get_now());
-            context.start_job(Priority::Background, move || {
-                SchemeResult::Paced(cost, Box::new(work()))
-            });
-        } else {
-            self.backlog += cost;
-            context.start_pool_job(move || JobResult::Signing(cost, work().into()));
+        match urgency {
+            Urgency::Surplus => context.start_job(Priority::Background, work),
+            Urgency::Reserve => {
+                (self.pacer.occupant, self.pacer.started_at) = (Some(peer_id), context.get_now());
+                context.start_job(Priority::Background, move || {
+                    SchemeResult::Paced(cost, Box::new(work()))
+                });
+            }
+            Urgency::Replacement | Urgency::Awaited => {
+                self.backlog += cost;
+                context.start_pool_job(move || JobResult::Signing(cost, work().into()));
+            }
         }
     }
 

@@ -105,11 +105,9 @@ impl Schemes {
             (Ok(()), Some(round1)) => self.accept_round1(context, coordinator, id, round1),
             (Ok(()), None) => {}
             (Err(reason), round1) => {
-                drop(
-                    round1.and_then(|round1| {
-                        self.get_vole_pool(coordinator).take_sender_half(&round1)
-                    }),
-                );
+                drop(round1.and_then(|round1| {
+                    self.get_vole_pool(coordinator).sender_halves.take_half(&round1)
+                }));
                 context.refuse_attempt(coordinator, id.attempt_id, &proposal.request, reason)
             }
         }
@@ -122,8 +120,10 @@ impl Schemes {
         id: SessionId,
         message: Box<Round1Message>,
     ) {
-        let message =
-            ReceivedRound1 { vole: self.get_vole_pool(sender).take_sender_half(&message), message };
+        let message = ReceivedRound1 {
+            vole: self.get_vole_pool(sender).sender_halves.take_half(&message),
+            message,
+        };
         let now = context.get_now();
         let Some(session) = self.ecdsa_sessions.get_mut(&id) else {
             if id.coordinator != context.id {
@@ -255,6 +255,7 @@ impl Schemes {
         }
         // A coordinator selects 2 of 4 holders, so each of them sees only half of its attempts.
         self.record_ecdsa_demand(context, &record, if is_coordinator { 1 } else { 2 });
+        peers.into_iter().for_each(|peer| self.request_refills(context, peer));
     }
 
     /// Passes the new VOLEs with `peer_id` to the sessions that wait for one, oldest first.
@@ -263,7 +264,7 @@ impl Schemes {
             && !pool.receiver_halves.is_empty()
             && let Some((_, id)) = pool.waiters.pop_front()
         {
-            let half = pool.receiver_halves.pop_front();
+            let half = pool.receiver_halves.take_oldest();
             let session = self.ecdsa_sessions.get_mut(&id).expect("a waiting session is open");
             if let SessionStage::Preparing(preparation) = &mut session.stage {
                 preparation.voles[usize::from(session.peers[1] == peer_id)] = half;

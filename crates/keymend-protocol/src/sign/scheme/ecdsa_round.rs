@@ -90,10 +90,11 @@ impl Schemes {
                 let (messages, mut voles) =
                     ([first.message, second.message], [first.vole, second.vole]);
                 if let Some(offset) = voles.iter().position(Option::is_none) {
-                    context.send_message(
-                        session.peers[offset],
-                        SignMessage::Vole(VoleMessage::Erased),
-                    );
+                    let (peer, message) = (session.peers[offset], &messages[offset]);
+                    let numbers =
+                        self.get_vole_pool(peer).sender_halves.find_missing_numbers(message);
+                    let message = VoleMessage::Missing { setup_id: message.setup_id, numbers };
+                    context.send_message(peer, SignMessage::Vole(message));
                     return self.abort_session(context, id, Refusal::PeerUnavailable);
                 }
                 let voles = take_pair(&mut voles);

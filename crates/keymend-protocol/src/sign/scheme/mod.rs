@@ -10,12 +10,14 @@ mod ecdsa_attempt;
 mod ecdsa_round;
 pub mod five_holder;
 mod frost;
+mod halves;
 mod method;
 mod nonce;
 mod peer;
 mod pool;
 mod refill;
 mod repeats;
+mod sender_pool;
 mod setup;
 mod vole_pool;
 
@@ -28,7 +30,7 @@ pub use self::method::Method;
 use super::input::SigningResult;
 use super::interface::{Aggregate, AggregateError, Progress, Report};
 use super::{AttemptId, SessionId, SignMessage};
-use crate::invariant::{InvariantResult, require_at_most, require_equal};
+use crate::invariant::{InvariantResult, require_equal};
 use crate::schedule::JobResult;
 use crate::{Context, Limits, NodeId, Priority};
 
@@ -186,11 +188,7 @@ impl Schemes {
             let sessions = self.ecdsa_sessions.keys().filter(|id| id.coordinator == *peer_id);
             require_equal("a peer's session_count", peer.session_count, sessions.count())?;
             let pool = &peer.process.voles;
-            require_at_most(
-                "a peer's sender half count",
-                pool.sender_halves.len(),
-                vole_pool::get_sender_capacity(limits),
-            )?;
+            pool.sender_halves.check_invariants(limits)?;
             let closed =
                 pool.waiters.iter().filter(|(_, id)| !self.ecdsa_sessions.contains_key(id));
             require_equal("the closed sessions that wait for a VOLE", closed.count(), 0)?;

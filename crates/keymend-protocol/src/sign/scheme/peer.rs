@@ -72,6 +72,7 @@ impl Schemes {
             nonces.iter_mut().for_each(NoncePool::reset_pool);
             peer.process =
                 ProcessState { boot_id: Some(boot_id), serial, nonces, ..Default::default() };
+            self.pacer.record_new_process(context.get_now());
             self.abort_sessions_with(context, peer_id);
         }
         is_new
@@ -84,8 +85,8 @@ impl Schemes {
 
     /// Called each second, when serving starts, and when a scheme's first key arrives.
     pub(crate) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
-        self.five_holder.handle_tick(context, is_recovered);
-        self.pacer.is_recovered = is_recovered;
+        self.five_holder.handle_tick(context);
+        self.pacer.handle_tick(context, is_recovered);
         self.expire_ecdsa_sessions(context);
         self.repeats.handle_tick(context);
         self.renew_setups(context);

@@ -14,6 +14,7 @@ use keymend_crypto::ecdsa::{
     answer_vole_request, request_vole,
 };
 
+use super::peer::SigningPeer;
 use super::vole_pool::{MAX_BATCH_SIZE, Refill, VolePool};
 use super::{SchemeResult, Schemes};
 use crate::encoding::hash_parts;
@@ -106,8 +107,9 @@ impl Schemes {
         attempt_count: usize,
     ) {
         for holder in record.holders {
-            if holder != context.id {
-                self.get_vole_pool(holder).demand.record_events(context.get_now(), attempt_count);
+            if holder != context.id
+                && self.get_vole_pool(holder).record_demand(context.get_now(), attempt_count)
+            {
                 self.request_refills(context, holder);
             }
         }
@@ -148,6 +150,9 @@ impl Schemes {
                 }
             }
             VoleMessage::Erased => pool.receiver_halves.clear(),
+            VoleMessage::Missing { setup_id, numbers } => {
+                pool.receiver_halves.remove_range(setup_id, numbers)
+            }
         }
         self.advance_refills(context, peer_id);
     }
@@ -159,7 +164,7 @@ impl Schemes {
         self.request_refills(context, peer_id);
     }
 
-    fn request_refills(&mut self, context: &mut Context, peer_id: NodeId) {
+    pub(super) fn request_refills(&mut self, context: &mut Context, peer_id: NodeId) {
         let Some(setup) = self.find_setup(peer_id).filter(|_| context.has_link(peer_id)).cloned()
         else {
             return;
@@ -176,7 +181,8 @@ impl Schemes {
             overdue_after,
             &setup,
         ) && self.can_start_job(urgency)
-            && (are_recovered || urgency != Urgency::Reserve)
+            && (are_recovered || urgency > Urgency::Reserve)
+            && (urgency != Urgency::Surplus || now >= self.pacer.repair_deadline)
         {
             let (refill_id, setup) = (self.allocate_serial(), Arc::clone(&setup));
             context.add_count(Counter::RequestedVoles(urgency), count as u64);
@@ -192,11 +198,15 @@ impl Schemes {
 
     fn answer_requests(&mut self, context: &mut Context, peer_id: NodeId) {
         while self.get_or_insert_peer(peer_id).answer_job_count < MAX_ANSWER_JOB_COUNT {
-            let process = &self.peers[&peer_id].process;
+            let SigningPeer { process, answer_job_count, .. } = &self.peers[&peer_id];
+            // A surplus leaves half of the jobs to the refills that requests may wait for.
+            let is_surplus_allowed = *answer_job_count < MAX_ANSWER_JOB_COUNT / 2;
             let Some((offset, setup)) =
                 process.voles.requests.iter().enumerate().find_map(|(offset, (_, request))| {
                     let setup = process.pairing.find_setup_by_id(request.setup_id)?;
-                    self.can_start_job(request.urgency).then(|| (offset, Arc::clone(setup)))
+                    (self.can_start_job(request.urgency)
+                        && (is_surplus_allowed || request.urgency != Urgency::Surplus))
+                        .then(|| (offset, Arc::clone(setup)))
                 })
             else {
                 return;
@@ -261,8 +271,8 @@ impl Schemes {
             "keymend/3/refill-job",
             &[&context.boot_id.0, &self.allocate_serial().to_be_bytes()],
         );
-        let (is_paced, cost) = (job.urgency == Urgency::Reserve, VOLE_COST * job.count as u32);
-        self.start_pair_job(context, job.peer_id, is_paced, cost, move || {
+        let cost = VOLE_COST * job.count as u32;
+        self.start_pair_job(context, job.peer_id, job.urgency, cost, move || {
             let output =
                 work(&mut entropy.create_bound_generator(Purpose::EcdsaRefill, &[&job_id]));
             SchemeResult::Refill(RefillResult { job, process_serial, output })
@@ -288,18 +298,24 @@ impl Schemes {
                         .map(|(pending, request)| ((pending, None), request))
                         .unzip();
                     let demand_per_second = pool.demand.get_rate(context.get_now());
-                    let request =
-                        RefillRequest { refill_id, setup_id, urgency, demand_per_second, requests };
+                    let gadget_seeds = pool.take_gadget_seeds(setup_id);
+                    let request = RefillRequest {
+                        refill_id,
+                        setup_id,
+                        urgency,
+                        demand_per_second,
+                        requests,
+                        gadget_seeds,
+                    };
                     context.send_message(peer_id, SignMessage::Vole(VoleMessage::Request(request)));
                 }
             }
             Ok(RefillOutput::Answered(answers)) => {
                 for (index, (half, response)) in (0..).zip(answers) {
-                    pool.insert_sender_half(&context.limits, half);
+                    pool.sender_halves.insert_half(&context.limits, half);
                     let message = VoleMessage::Response { refill_id, index, urgency, response };
                     context.send_message(peer_id, SignMessage::Vole(message));
                 }
-                pool.remove_destroyed();
             }
             Ok(RefillOutput::Checked(halves)) => {
                 pool.finish_refill(context.get_now(), refill_id, halves);

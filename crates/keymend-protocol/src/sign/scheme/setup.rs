@@ -21,7 +21,7 @@ use super::{SchemeResult, Schemes};
 use crate::encoding::hash_parts;
 use crate::entropy::Purpose;
 use crate::health::ShareState;
-use crate::sign::{SetupStep, SignMessage};
+use crate::sign::{SetupStep, SignMessage, Urgency};
 use crate::{Context, EcdsaMode, Instant, NodeId};
 
 /// How long a setup outlives its replacement, whose pool fills meanwhile.
@@ -258,9 +258,9 @@ impl Schemes {
             .is_none_or(|report| report.condition.shares == ShareState::Recovering);
         let peer = self.get_or_insert_peer(peer_id);
         let pairing = &mut peer.process.pairing;
-        // R11: a recovering responder requests its first setup itself, once its link has room for it.
+        // R11: a recovering responder requests its first setup itself, after its rebuild.
         let is_postponed = !pairing.is_urgent
-            && (context.is_rebuild_link_bound
+            && (context.is_rebuilding
                 || (is_initiator && is_peer_recovering && pairing.generation == 0));
         let step = match &pairing.stage {
             SetupStage::Missing if !has_ecdsa_key || is_postponed => return,
@@ -358,7 +358,7 @@ impl Schemes {
         let is_paced = !pairing.is_urgent && !matches!(**work, Work::Finish(..));
         if !is_eligible
             || (is_paced && !has_free_slot)
-            || (is_paced && is_new_exchange && context.is_rebuild_link_bound)
+            || (is_paced && is_new_exchange && context.is_rebuilding)
             || (is_new_exchange && now < pairing.next_exchange_at)
         {
             return;
@@ -382,7 +382,8 @@ impl Schemes {
             EcdsaMode::Baseline => VoleKind::Binary,
             EcdsaMode::Compact => VoleKind::Base16,
         };
-        self.start_pair_job(context, peer_id, is_paced, work.estimate_cost(), move || {
+        let urgency = if is_paced { Urgency::Reserve } else { Urgency::Awaited };
+        self.start_pair_job(context, peer_id, urgency, work.estimate_cost(), move || {
             let result =
                 work.run(&pair_context, kind, &mut entropy.create_generator(Purpose::EcdsaSetup));
             SchemeResult::Setup(SetupResult { peer_id, serial, result })

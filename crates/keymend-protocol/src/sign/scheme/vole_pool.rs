@@ -2,15 +2,19 @@
 //!
 //! The receiver of each direction decides the pool's size. The reserve covers all ECDSA requests for
 //! keys that both nodes hold, whichever holders sign them now, because after a failure the two may
-//! have to sign them all. `journal/vole-pool.md` has the measurements.
+//! have to sign them all. With spare CPU time, a surplus extends that reserve to seconds.
+//! `journal/vole-pool.md` has the measurements.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::ecdsa::{
-    PairSetup, PendingVole, ReceiverVole, Round1Message, SenderVole, VoleResponse,
+    PairSetup, PendingVole, ReceiverVole, SetupId, VoleKind, VoleResponse,
 };
 
+use super::halves::Halves;
+use super::sender_pool::SenderPool;
 use crate::sign::{RefillRequest, SessionId, Urgency};
 use crate::{Instant, Limits};
 
@@ -29,6 +33,15 @@ pub(super) const MAX_BATCH_SIZE: usize = 8;
 /// Limits the VOLEs in transit with the signing priority, because probes queue behind them.
 const LOCAL_AWAITED_COUNT: usize = 48;
 const AWAITED_COUNT_PER_MS: usize = 4;
+/// With its surplus, a pool lasts for this long. That covers the rebuild of a zone.
+const SURPLUS_TIME: Duration = Duration::from_secs(10);
+/// The credit that one VOLE of a surplus costs. Each attempt for a common key earns 1, so the 20 pools
+/// of 5 holders take a tenth of a VOLE per signature, and fill within about the lifetime of a setup.
+const VOLE_CREDIT: usize = 200;
+/// The credit that a used VOLE earns, so a pool in use grows by half of that use.
+const USAGE_CREDIT: usize = VOLE_CREDIT * 3 / 2;
+/// Limits the VOLEs of a surplus in transit, and those that unused credit pays for.
+const MAX_SURPLUS_WINDOW: usize = 64;
 /// After this time a refill counts as lost. Nothing of it is ever sent again. It is long, because
 /// a slow link would otherwise carry only responses that nobody awaits any more.
 const REFILL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -38,10 +51,10 @@ const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Both directions of the pool with one process of a peer.
 #[derive(Default)]
 pub(super) struct VolePool {
-    /// Oldest first, so those of a replaced setup are used first.
-    pub(super) receiver_halves: VecDeque<ReceiverVole>,
-    /// Oldest first.
-    pub(super) sender_halves: VecDeque<SenderVole>,
+    pub(super) receiver_halves: Halves<ReceiverVole>,
+    pub(super) sender_halves: SenderPool,
+    /// The setups, numbers and gadget seeds of the receiver halves that no request has reported yet.
+    gadget_seeds: Vec<(SetupId, u64, [u8; 32])>,
     /// The unfinished refills of `receiver_halves`, by ID.
     pub(super) refills: BTreeMap<u64, Refill>,
     /// The peer's requests that wait for a job or for their setup, with their times of arrival.
@@ -57,6 +70,10 @@ pub(super) struct VolePool {
     /// The receiver halves that were used and have not been requested again. A batch can make it
     /// negative. R9: so only paced refills enlarge the reserve, which grows under congestion.
     consumed_count: isize,
+    /// Pays for the surplus. See [`VOLE_CREDIT`].
+    credit: usize,
+    /// The time for which the reserve covered the demand, at the last plan.
+    failover_time: Duration,
     /// The smoothed duration of the refills that are not paced. It grows with the load.
     refill_time: Duration,
     /// The lowest recent round trip, and when it was updated.
@@ -87,36 +104,45 @@ impl VolePool {
     ) -> Option<ReceiverVole> {
         self.usage.record_events(now, 1);
         self.consumed_count += 1;
-        let half = self.receiver_halves.pop_front();
+        self.add_credit(USAGE_CREDIT);
+        let half = self.receiver_halves.take_oldest();
         self.waiters.extend(half.is_none().then_some((now, session_id)));
         half
     }
 
-    /// S10: removes the half that `message` names, so that no second message can name it.
-    pub(super) fn take_sender_half(&mut self, message: &Round1Message) -> Option<SenderVole> {
-        let offset = self.sender_halves.iter().position(|half| {
-            half.get_number() == message.vole_number
-                && half.get_setup().get_id() == message.setup_id
-        })?;
-        self.sender_halves.remove(offset)
+    /// Notes attempts for a key that both nodes hold. Returns whether the reserve may be too small.
+    pub(super) fn record_demand(&mut self, now: Instant, attempt_count: usize) -> bool {
+        self.demand.record_events(now, attempt_count);
+        self.add_credit(attempt_count);
+        self.demand.estimate_count(now, self.failover_time) > self.receiver_halves.len()
     }
 
-    /// S10: evicts the oldest halves beyond the limit. A correct peer has abandoned those.
-    pub(super) fn insert_sender_half(&mut self, limits: &Limits, half: SenderVole) {
-        if self.sender_halves.len() >= get_sender_capacity(limits) {
-            self.sender_halves.pop_front();
-        }
-        self.sender_halves.push_back(half);
+    fn add_credit(&mut self, credit: usize) {
+        self.credit = (self.credit + credit).min(MAX_SURPLUS_WINDOW * VOLE_CREDIT);
     }
 
-    /// S6: beyond the limit, this has the effect of a lost message.
-    pub(super) fn queue_request(&mut self, now: Instant, limits: &Limits, request: RefillRequest) {
+    /// S6: beyond the limit, this has the effect of a lost message, except for the gadget seeds.
+    pub(super) fn queue_request(
+        &mut self,
+        now: Instant,
+        limits: &Limits,
+        mut request: RefillRequest,
+    ) {
         self.demand.raise_rate(now, request.demand_per_second);
+        for (number, seed) in std::mem::take(&mut request.gadget_seeds) {
+            self.sender_halves.apply_gadget(limits, request.setup_id, number, &seed);
+        }
         let queued_count: usize =
             self.requests.iter().map(|(_, queued)| queued.requests.len()).sum();
         if queued_count < limits.voles_per_peer {
             self.requests.push_back((now, request));
         }
+    }
+
+    /// Returns the seeds for a request on `setup_id`. Round 1 carries all others.
+    pub(super) fn take_gadget_seeds(&mut self, setup_id: SetupId) -> Vec<(u64, [u8; 32])> {
+        let seeds = self.gadget_seeds.drain(..).filter(|(id, ..)| *id == setup_id);
+        seeds.map(|(_, number, seed)| (number, seed)).collect()
     }
 
     /// Returns the size and the urgency of the refill that should start now with `setup`.
@@ -130,9 +156,10 @@ impl VolePool {
     ) -> Option<(usize, Urgency)> {
         let batch_size =
             self.usage.estimate_count(now, BATCH_TIME).clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE);
-        let is_current = |half: &ReceiverVole| std::ptr::eq(half.get_setup(), setup);
-        let held_count = self.receiver_halves.iter().filter(|half| is_current(half)).count();
-        let requested_count: usize = self.refills.values().map(|refill| refill.count).sum();
+        let held_count = self.receiver_halves.count_halves(setup.get_id());
+        // The reserve does not rely on a surplus, whose jobs can wait for any length of time.
+        let surplus_count = self.count_requested(|urgency| urgency == Urgency::Surplus);
+        let requested_count = self.count_requested(|urgency| urgency != Urgency::Surplus);
         let free_count = limits.voles_per_peer.saturating_sub(held_count + requested_count);
 
         // A new session does not rely on a refill that is overdue, and so may be lost.
@@ -153,6 +180,7 @@ impl VolePool {
         // R9: congestion lengthens round trips and refills, and must not enlarge idle pools.
         let failover_time =
             COVERED_TIME + COVERED_ROUND_TRIPS * self.update_round_trip_floor(now, round_trip);
+        self.failover_time = failover_time;
         let covered_time = failover_time.max(COVERED_TIME + self.refill_time);
         let min_count = limits.min_vole_demand * failover_time.as_millis() as usize / 1000;
         let max_count = limits.voles_per_peer.saturating_sub(MAX_BATCH_SIZE).max(1);
@@ -162,7 +190,7 @@ impl VolePool {
             .min(max_count);
         if held_count >= reserve && held_count < self.receiver_halves.len() {
             // No session must start on a replaced setup just before that is destroyed.
-            self.receiver_halves.retain(is_current);
+            self.receiver_halves.retain_setup(setup.get_id());
         }
         // A pool that would be empty before a refill arrives is as urgent as an empty one.
         let is_draining =
@@ -180,8 +208,24 @@ impl VolePool {
             ..=0 => (window.min(MAX_BATCH_SIZE), Urgency::Reserve),
             _ => (batch_size, Urgency::Replacement),
         };
-        (is_needed && spare_count < window + self.usage.estimate_count(now, covered_time))
-            .then_some((count.min(free_count), urgency))
+        if is_needed || is_urgent {
+            return (is_needed
+                && spare_count < window + self.usage.estimate_count(now, covered_time))
+            .then_some((count.min(free_count), urgency));
+        }
+        let size = self.demand.estimate_count(now, SURPLUS_TIME).min(limits.surplus_voles_per_peer);
+        // A binary VOLE has three times the bytes, and slow refills show a lack of bandwidth or CPU time.
+        (self.credit >= MAX_BATCH_SIZE * VOLE_CREDIT
+            && setup.get_kind() == VoleKind::Base16
+            && self.refill_time < failover_time / 2
+            && surplus_count < window.min(MAX_SURPLUS_WINDOW)
+            && held_count + requested_count + surplus_count + MAX_BATCH_SIZE <= size)
+            .then_some((MAX_BATCH_SIZE, Urgency::Surplus))
+    }
+
+    fn count_requested(&self, is_counted: impl Fn(Urgency) -> bool) -> usize {
+        let refills = self.refills.values().filter(|refill| is_counted(refill.urgency));
+        refills.map(|refill| refill.count).sum()
     }
 
     /// Follows a shorter `round_trip` at once, and a longer one by 2 ms per second of demand.
@@ -209,8 +253,11 @@ impl VolePool {
         let remainder = self.consumed_count - refill.count as isize;
         self.consumed_count = match refill.urgency {
             Urgency::Replacement => remainder,
-            Urgency::Awaited | Urgency::Reserve => remainder.max(self.consumed_count.min(0)),
+            _ => remainder.max(self.consumed_count.min(0)),
         };
+        if refill.urgency != Urgency::Reserve {
+            self.credit = self.credit.saturating_sub(refill.count * VOLE_CREDIT);
+        }
         self.refills.insert(refill_id, refill);
     }
 
@@ -222,19 +269,22 @@ impl VolePool {
         halves: Vec<ReceiverVole>,
     ) {
         let Some(refill) = self.refills.remove(&refill_id) else { return };
-        if refill.urgency != Urgency::Reserve {
+        if refill.urgency > Urgency::Reserve {
             self.refill_time =
                 (7 * self.refill_time + (now - refill.started_at).min(MAX_REFILL_SAMPLE)) / 8;
         }
         self.throughput.record_events(now, halves.len());
-        self.receiver_halves.extend(halves);
-        self.remove_destroyed();
+        for half in halves {
+            let (setup, number) = (Arc::clone(half.get_setup()), half.get_number());
+            self.gadget_seeds.push((setup.get_id(), number, half.get_gadget_seed()));
+            self.receiver_halves.insert_half(setup, number, half, usize::MAX);
+        }
     }
 
     /// S10: erases the halves of destroyed setups.
     pub(super) fn remove_destroyed(&mut self) {
-        self.receiver_halves.retain(|half| !half.get_setup().is_destroyed());
-        self.sender_halves.retain(|half| !half.get_setup().is_destroyed());
+        self.receiver_halves.remove_destroyed();
+        self.sender_halves.remove_destroyed();
     }
 
     pub(super) fn expire_refills(&mut self, now: Instant) {
@@ -254,15 +304,9 @@ impl VolePool {
     /// S9: erases every half, and the refills that would yield more.
     pub(super) fn erase_halves(&mut self) {
         self.receiver_halves.clear();
-        self.sender_halves.clear();
+        self.sender_halves = SenderPool::default();
         self.discard_refills();
     }
-}
-
-/// Returns the most sender halves per peer. The excess over the receiver's limit covers round 1
-/// messages in transit, and the halves of a replaced setup.
-pub(super) fn get_sender_capacity(limits: &Limits) -> usize {
-    limits.voles_per_peer + Limits::default().voles_per_peer
 }
 
 /// An exponentially weighted rate.
@@ -296,7 +340,7 @@ impl EventRate {
 
     /// Returns the expected number of events in `duration`, rounded down.
     fn estimate_count(&self, now: Instant, duration: Duration) -> usize {
-        (u128::from(self.get_weight(now)) * duration.as_micros() / u128::from(8000 * Self::STEP_US))
+        (self.get_weight(now).saturating_mul(duration.as_micros() as u64) / (8000 * Self::STEP_US))
             as usize
     }
 

@@ -32,7 +32,7 @@ fn create_fixture_with(options: ClusterOptions) -> Fixture {
     fixture
 }
 
-/// Returns how many of 10 requests through `coordinator` five holders sign. One in 100 uses three.
+/// Returns how many of 10 requests through `coordinator` five holders sign. One in 1,000 uses three.
 fn count_five_holder_signatures(
     cluster: &mut Cluster,
     coordinator: NodeId,

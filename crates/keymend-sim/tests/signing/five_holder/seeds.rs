@@ -409,3 +409,17 @@ fn returning_zone_causes_few_background_messages_and_only_within_its_cell() {
         assert!(count_five_holder_signatures(&mut cluster, key.record.holders[2], key) >= 9);
     }
 }
+
+/// Two other nodes are down, so the repair of some keys is blocked (R8).
+#[test]
+fn rebuilt_node_gets_its_seeds_before_its_recovery_ends() {
+    let mut fixture = create_fixture_with(ClusterOptions { node_count: 7, ..build_options() });
+    (0..20).for_each(|_| drop(fixture.cluster.create_key(Scheme::Ed25519)));
+    let (replaced, mut others) = (fixture.peers[0], fixture.cluster.list_nodes());
+    others.retain(|node_id| !fixture.key.record.holders.contains(node_id));
+    others.into_iter().for_each(|node_id| fixture.cluster.crash_node(node_id));
+    fixture.cluster.replace_node(replaced);
+    fixture.cluster.run_for(DISTRIBUTION_TIME);
+    assert!(!fixture.cluster.get_node(replaced).get_status().recovery.is_complete);
+    assert_eq!(count_seeds(&fixture.cluster, replaced.0), 6);
+}

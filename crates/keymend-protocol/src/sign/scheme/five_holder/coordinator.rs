@@ -17,7 +17,7 @@ use crate::sign::{AttemptId, SignMessage};
 use crate::{Context, Instant, NodeId};
 
 /// One in this many requests uses three holders although five are up, so that path is known to work.
-const THREE_HOLDER_INTERVAL: u64 = 100;
+const THREE_HOLDER_INTERVAL: u64 = 1000;
 
 /// An attempt that this node coordinates. Each array is in the order of `peers`.
 pub(super) struct FiveHolderAttempt {

@@ -154,10 +154,10 @@ impl Schemes {
 }
 
 impl FiveHolderState {
-    pub(super) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
+    pub(super) fn handle_tick(&mut self, context: &mut Context) {
         let now = context.get_now();
         // S8: a context is forgotten only after its seeds.
-        self.seeds.handle_tick(context, is_recovered);
+        self.seeds.handle_tick(context);
         self.used_contexts.remove_expired_windows(now);
         // P6: a coordinator that gives up sends nothing.
         for sessions in self.sessions.values_mut() {

@@ -40,7 +40,7 @@ pub(super) struct Seeds {
     publisher: SeedPublisher,
     /// The current incarnation of each cell peer, and its latest process that had a link.
     peers: BTreeMap<NodeId, (Option<IncarnationDigest>, Option<BootId>)>,
-    /// R9: a node subscribes only after its recovery, so seeds never compete with its repair.
+    /// R11: a node subscribes during its rebuild, unless its repairs need the whole link.
     is_active: bool,
     renews_at: Instant,
     /// S8: when the retired seeds of each refreshed key expire. Until then five holders must not sign
@@ -72,14 +72,14 @@ pub(super) fn find_boot_id(context: &Context, node_id: NodeId) -> Option<BootId>
 
 impl Seeds {
     /// Erases what has expired, and repeats the questions that have no answer.
-    pub(super) fn handle_tick(&mut self, context: &mut Context, is_recovered: bool) {
+    pub(super) fn handle_tick(&mut self, context: &mut Context) {
         self.table.erase_expired_seeds(context.get_now());
         self.refreshed_keys.retain(|_, expires_at| context.get_now() < *expires_at);
         // The seeds that await an acknowledgement end only with their replacement.
         if context.state != NodeState::Serving && std::mem::take(&mut self.is_active) {
             self.erase_all();
         }
-        self.is_active |= is_recovered
+        self.is_active |= !context.is_rebuild_link_bound
             && context.ecdsa_mode == EcdsaMode::Compact
             && context.state == NodeState::Serving
             && context.keys.has_scheme(Scheme::EcdsaSecp256k1);
