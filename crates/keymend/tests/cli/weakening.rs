@@ -21,7 +21,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 }
 "#;
 
-fn build_shifted_command(workspace: &Workspace, offset_s: i64, arguments: &str) -> Command {
+pub fn build_shifted_command(workspace: &Workspace, offset_s: i64, arguments: &str) -> Command {
     let mut command = workspace.build_command(arguments);
     command.env("LD_PRELOAD", workspace.compile_library(CLOCK_LIBRARY));
     command.env("CLOCK_OFFSET_S", offset_s.to_string());

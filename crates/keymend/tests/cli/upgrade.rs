@@ -1,0 +1,225 @@
+//! C4: a rolling upgrade to a later release, its rollback and its finalization, all under load.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{env, fs};
+
+use keymend_client::{Client, ClientOptions};
+use keymend_protocol::NodeId;
+use keymend_protocol::key::CertifiedRecord;
+use keymend_store::BASE_DIRECTORY_FORMAT;
+use keymend_testbed::load::{KeySampler, LoadKey, SignLoad, SignRecord, SignSummary};
+use keymend_testbed::{CUSTODY_MIX, ClusterOptions, LocalCluster, create_keys, split_by_fraction};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::sync::mpsc;
+
+use crate::approval::build_enrollment;
+use crate::support::{APPROVAL, BINARY, TIMEOUT, Workspace, check_output};
+
+const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// A cluster whose nodes start from a symbolic link, which selects their release.
+struct MixedCluster {
+    workspace: Workspace,
+    nodes: LocalCluster,
+    link_directory: tempfile::TempDir,
+    zones: Vec<Vec<NodeId>>,
+}
+
+impl MixedCluster {
+    async fn start(node_count: u32, zone_count: u32) -> Self {
+        let (workspace, link_directory) = (Workspace::new(), tempfile::tempdir().unwrap());
+        let link = link_directory.path().join("keymend");
+        std::os::unix::fs::symlink(BINARY, &link).unwrap();
+        let options = ClusterOptions::new(link, workspace.get_directory(), node_count);
+        let nodes = LocalCluster::start(ClusterOptions { zone_count, ..options }).await.unwrap();
+        nodes.wait_until_ready(&nodes.get_node_ids(), TIMEOUT).await.unwrap();
+        let mut zones = BTreeMap::<_, Vec<_>>::new();
+        for node in nodes.get_cluster_state().get_nodes().values() {
+            zones.entry(node.zone.clone()).or_default().push(node.node_id);
+        }
+        Self { workspace, nodes, link_directory, zones: zones.into_values().collect() }
+    }
+
+    fn select_release(&self, binary: &Path) {
+        let link = self.link_directory.path().join("keymend");
+        fs::remove_file(&link).unwrap();
+        std::os::unix::fs::symlink(binary, link).unwrap();
+    }
+
+    async fn stop_nodes(&self, node_ids: &[NodeId]) {
+        for &node_id in node_ids {
+            let pid = Pid::from_raw(self.nodes.get_pid(node_id).unwrap() as i32).unwrap();
+            kill_process(pid, Signal::TERM).unwrap();
+        }
+        for &node_id in node_ids {
+            self.nodes.wait_for_exit(node_id).await;
+        }
+    }
+
+    async fn wait_until_ready(&self) {
+        self.nodes.wait_until_ready(&self.nodes.get_node_ids(), TIMEOUT).await.unwrap();
+        self.workspace.run_command("cluster status --wait 5m");
+    }
+
+    /// Restarts one zone at a time on `binary`. No node may need a repair.
+    async fn restart_zones(&self, zones: &[Vec<NodeId>], binary: &Path) {
+        self.select_release(binary);
+        for node_ids in zones {
+            self.stop_nodes(node_ids).await;
+            for &node_id in node_ids {
+                self.nodes.restart_node(node_id).await.unwrap();
+            }
+            self.wait_until_ready().await;
+            let status = self.workspace.run_json(&format!("node status {}", node_ids[0]));
+            assert!(status["recovery"]["repaired"] == 0 && status["alarm_count"] == 0, "{status}");
+        }
+    }
+
+    async fn rebuild_node(&self, node_id: NodeId, binary: &Path) {
+        let count_shares =
+            || self.workspace.run_json(&format!("node status {node_id}"))["keys"]["held"].clone();
+        let share_count = count_shares();
+        self.select_release(binary);
+        self.nodes.destroy_node(node_id).await.unwrap();
+        self.nodes.replace_node(node_id).await.unwrap();
+        self.wait_until_ready().await;
+        assert_eq!(count_shares(), share_count);
+    }
+
+    /// Runs the operators' command of `binary`, and returns its standard error.
+    #[track_caller]
+    fn approve_change(&self, binary: &Path, expected_code: i32, arguments: &str) -> String {
+        let mut command = Command::new(binary);
+        command
+            .args(format!("{arguments} {APPROVAL}").split(' '))
+            .current_dir(self.workspace.get_directory());
+        check_output(command.output().unwrap(), expected_code, arguments).1
+    }
+
+    fn read_data_file(&self, node_id: NodeId, name: &str) -> Vec<u8> {
+        fs::read(self.workspace.get_path(&format!("node-{node_id}/data/{name}"))).unwrap()
+    }
+
+    fn list_directory_formats(&self) -> BTreeSet<u32> {
+        let node_ids = self.nodes.get_node_ids().into_iter();
+        node_ids.map(|node_id| self.read_data_file(node_id, "identity")[8].into()).collect()
+    }
+
+    fn count_peer_formats(&self, node_id: NodeId) -> usize {
+        let status = self.workspace.run_json(&format!("node status {node_id}"));
+        let formats = status["peers"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|peer| peer["peer_format"].as_u64().unwrap());
+        formats.collect::<BTreeSet<_>>().len()
+    }
+}
+
+async fn create_load_keys(client: &Client, key_count: usize) -> Arc<[LoadKey]> {
+    let (counts, mut keys) = (split_by_fraction(key_count, &CUSTODY_MIX), Vec::new());
+    let add_key =
+        |key: CertifiedRecord| keys.push(LoadKey::new(key.record.key_id, &key.record.descriptor));
+    create_keys(
+        client,
+        "default".parse().unwrap(),
+        &counts,
+        client.get_creation_concurrency(),
+        add_key,
+    )
+    .await
+    .unwrap();
+    keys.into()
+}
+
+async fn sign_until_stopped(
+    client: Client,
+    keys: Arc<[LoadKey]>,
+    rate: f64,
+    is_stopped: Arc<AtomicBool>,
+) -> Vec<SignRecord> {
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    for seed in (0..).take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
+        let load = SignLoad { seed, ..SignLoad::new(rate, Duration::from_secs(5)) };
+        let sampler = KeySampler::zipf(keys.len(), 1.0, 0);
+        load.send_requests(client.clone(), keys.clone(), sampler, sender.clone()).await;
+    }
+    drop(sender);
+    let mut records = Vec::new();
+    while receiver.recv_many(&mut records, usize::MAX).await > 0 {}
+    records
+}
+
+#[test]
+fn edits_of_the_later_release_match_the_source() {
+    let mut command = Command::new("python3");
+    command.args(["tests/upgrade/next_release.py", ".", "--check"]).current_dir(REPOSITORY);
+    check_output(command.output().unwrap(), 0, "next_release.py");
+}
+
+/// `KEYMEND_UPGRADE_SIZE=brief` selects the cluster and the load of `scenarios/brief.toml`.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs a second build; run tests/upgrade/run"]
+async fn cluster_signs_throughout_an_upgrade_a_rollback_and_a_finalization() {
+    let (old, new) = (Path::new(BINARY), &PathBuf::from(env::var("KEYMEND_NEXT_BINARY").unwrap()));
+    let is_brief = env::var("KEYMEND_UPGRADE_SIZE").is_ok_and(|size| size == "brief");
+    let (node_count, zone_count, key_count, rate) =
+        if is_brief { (48, 6, 60_000, 4000.0) } else { (8, 4, 500, 100.0) };
+    let cluster = MixedCluster::start(node_count, zone_count).await;
+    let (workspace, zones) = (&cluster.workspace, &cluster.zones);
+    let client = cluster
+        .nodes
+        .create_client(ClientOptions { verify_signatures: false, ..Default::default() });
+    let (keys, is_stopped) =
+        (create_load_keys(&client, key_count).await, Arc::new(AtomicBool::new(false)));
+    cluster.approve_change(old, 0, &build_enrollment(workspace, "former"));
+    cluster.wait_until_ready().await;
+    let load = tokio::spawn(sign_until_stopped(client, keys, rate, is_stopped.clone()));
+
+    let (first_zones, other_zones) = zones.split_at(zones.len() / 2);
+    cluster.restart_zones(first_zones, new).await;
+    assert_eq!(
+        [first_zones, other_zones].map(|zones| cluster.count_peer_formats(zones[0][0])),
+        [2, 1]
+    );
+    cluster.rebuild_node(first_zones[0][0], new).await;
+    cluster.rebuild_node(other_zones[0][0], old).await;
+    assert!(
+        cluster
+            .approve_change(new, 1, "cluster finalize-upgrade")
+            .contains("run an earlier release")
+    );
+    cluster.restart_zones(other_zones, new).await;
+    cluster.approve_change(new, 0, "client revoke former");
+    assert!(cluster.approve_change(new, 1, "layout set-rate 7").contains("finalize-upgrade"));
+    assert_eq!(cluster.list_directory_formats(), [BASE_DIRECTORY_FORMAT].into());
+
+    cluster.restart_zones(zones, old).await;
+    workspace.expect_error(1, "key list --namespace default --client-key former.key", "is revoked");
+
+    cluster.restart_zones(zones, new).await;
+    cluster.approve_change(new, 0, "cluster finalize-upgrade");
+    cluster.approve_change(new, 0, "layout set-rate 7");
+    assert_eq!(cluster.list_directory_formats(), [BASE_DIRECTORY_FORMAT + 1].into());
+    let node_id = zones[0][0];
+    cluster.stop_nodes(&[node_id]).await;
+    workspace.expect_error(2, &format!("node run --config node-{node_id}/node.toml"), "format");
+    cluster.nodes.restart_node(node_id).await.unwrap();
+    cluster.nodes.wait_until_ready(&cluster.nodes.get_node_ids(), TIMEOUT).await.unwrap();
+    assert!(cluster.read_data_file(node_id, "cluster-state")[96..].starts_with(b"#next"));
+
+    is_stopped.store(true, Ordering::Relaxed);
+    let records = load.await.unwrap();
+    let (summary, late_count) = (
+        SignSummary::from_records(&records),
+        records.iter().filter(|record| record.get_latency_ms() > 300.0).count(),
+    );
+    println!("{summary:?}; {late_count} requests took over 300 ms");
+    assert!(summary.succeeded > 0 && summary.failed + summary.invalid == 0);
+    assert!(!is_brief || late_count == 0);
+}
