@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keymend_crypto::identity::{PublicKey, SigningKey};
 use keymend_protocol::cluster::{
-    Change, CommitError, CommitStep, Freeze, FreezeTarget, Grant, Permission, SignedChange,
+    Change, CommitError, CommitStep, Freeze, FreezeTarget, Grant, Permission, Record, SignedChange,
 };
 use keymend_protocol::{ChangeDigest, NodeId};
 use rand::RngExt;
@@ -33,6 +33,11 @@ pub(super) struct Commits {
     certified_entries: BTreeMap<u64, BTreeSet<ChangeDigest>>,
     /// The changes that those entries list, except freezes and the changes that were already omitted.
     committed_changes: BTreeSet<ChangeDigest>,
+}
+
+fn is_replacement(change: Change) -> bool {
+    let is_approval = |record: &Record| matches!(record, Record::Incarnation(_));
+    change.is_pending_kind() && change.get_records().iter().any(is_approval)
 }
 
 impl Simulation {
@@ -160,9 +165,9 @@ impl Simulation {
         }
     }
 
-    /// T12: gives the operators' cluster file to each node that knows fewer than 2 of its honest,
-    /// running cell peers. Every other node must take the uncommitted replacements without it.
-    pub(super) fn install_cluster_files(&mut self) {
+    /// T12: forces the replacements on each node that knows fewer than 2 of its honest, running cell
+    /// peers. Every other node must take them from its peers, and every node all other changes.
+    pub(super) fn force_replacements(&mut self) {
         let running = self.list_running_nodes();
         for node_id in running.iter() {
             let Some(node) = self.cluster.find_node(node_id) else { continue };
@@ -177,7 +182,8 @@ impl Simulation {
                         .is_some_and(|(current, _)| current.public_key == public_key)
             };
             if peers.filter(is_known).count() < 2 {
-                let changes = self.cluster.list_changes();
+                let mut changes = self.cluster.list_changes();
+                changes.retain(|signed| signed.parse_body().is_ok_and(is_replacement));
                 self.cluster.with_node(node_id, |node| node.force_changes(&changes));
             }
         }

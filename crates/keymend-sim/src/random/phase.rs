@@ -187,7 +187,7 @@ impl Simulation {
     pub(super) fn spread_changes(&mut self) {
         if self.commits.is_active {
             self.cluster.sync_operators();
-            self.install_cluster_files();
+            self.force_replacements();
         }
         if self.profile.makes_mistakes {
             self.cluster.sync_operators();
