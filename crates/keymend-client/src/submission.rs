@@ -13,7 +13,8 @@ use keymend_types::cluster::{
 use keymend_types::{ChangeDigest, NodeId};
 
 use crate::cluster::pages::upload_changes;
-use crate::exchange::{decode_response, encode_post};
+use crate::connection::HttpRequest;
+use crate::exchange::{check_status, decode_response, encode_post};
 use crate::{Client, Error, Result};
 
 /// Which nodes have stored a change durably (T3).
@@ -115,6 +116,23 @@ impl Client {
         let proposal = SignedChange { submission: None, ..fencing.clone() };
         let request = encode_post("/v1/cluster/fencings", &proposal);
         Ok(decode_response::<ClusterFile>(&self.call_node(node_id, request).await?)?.changes)
+    }
+
+    /// T16: gives `proposal` to `node_id`, which shows it to other operators.
+    #[doc(hidden)]
+    pub async fn publish_proposal(&self, node_id: NodeId, proposal: &SignedChange) -> Result<()> {
+        let proposal = SignedChange { submission: None, ..proposal.clone() };
+        check_status(
+            &self.call_node(node_id, encode_post("/v1/cluster/proposals", &proposal)).await?,
+        )
+    }
+
+    /// T16: returns the proposals that are published on `node_id`. Nothing verifies them.
+    #[doc(hidden)]
+    pub async fn fetch_proposals(&self, node_id: NodeId) -> Result<Vec<SignedChange>> {
+        let response =
+            self.call_node(node_id, HttpRequest::from_path("/v1/cluster/proposals")).await?;
+        Ok(decode_response::<ClusterFile>(&response)?.changes)
     }
 
     fn prepare_submission(&self, changes: Vec<SignedChange>) -> Result<BTreeSet<ChangeDigest>> {

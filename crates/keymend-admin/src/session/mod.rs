@@ -8,6 +8,7 @@ mod effects;
 mod evidence;
 mod exposure;
 mod fencing;
+mod publication;
 mod submission;
 mod sync;
 mod withheld;

@@ -6,6 +6,7 @@ mod extract;
 mod fencings;
 mod keys;
 mod openapi;
+mod proposals;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,12 @@ pub(crate) fn create_router(node: NodeHandle) -> Router {
         )
         .route("/v1/cluster/omitted", get(cluster::get_omitted_changes))
         .route("/v1/cluster/pages", post(cluster::upload_page))
+        .route(
+            "/v1/cluster/proposals",
+            get(proposals::list_proposals)
+                .post(proposals::publish_proposal)
+                .layer(Extension(proposals::Proposals::default())),
+        )
         .route("/v1/cluster/votes", post(votes::request_vote))
         .route("/v1/openapi.json", get(openapi::get_document))
         .fallback(error::reject_route)

@@ -12,7 +12,7 @@ use utoipa::openapi::{Content, Ref, RefOr, Response, ResponseBuilder, Schema};
 use utoipa::{IntoResponses, OpenApi, ToSchema};
 
 use super::error::HttpError;
-use super::{cluster, fencings, keys, votes};
+use super::{cluster, fencings, keys, proposals, votes};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -37,6 +37,8 @@ use super::{cluster, fencings, keys, votes};
         cluster::submit_changes,
         cluster::upload_page,
         fencings::announce_fencing,
+        proposals::list_proposals,
+        proposals::publish_proposal,
         votes::request_vote,
     ),
     components(schemas(ErrorResponse, Hex, TweakName))

@@ -13,6 +13,7 @@ mod paging;
 mod planner;
 mod policy;
 mod proposal;
+mod publication;
 mod record;
 mod restriction;
 mod retirement;
@@ -42,6 +43,7 @@ pub use planner::{estimate_moved_fraction, plan_layout};
 pub use policy::{CosignerSet, Policy, PolicyRecord, PolicyScope};
 pub use proposal::DEFAULT_PROPOSAL_LIFETIME;
 pub(crate) use proposal::RESTRICTION_STEP;
+pub use publication::{ProposalSet, PublishedProposal};
 pub use record::{
     ClientRecord, Grant, Incarnation, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord,
     OperatorName, Permission, Record, RetirementTarget, StateConfirmation,

@@ -1,11 +1,11 @@
 //! The path of a change from an operator's command to the nodes.
 //!
 //! A command builds a [`Change`] from the merged state of the reachable nodes. The change is either
-//! approved at once with local keys, or written to a proposal file that collects approvals offline.
+//! approved at once with local keys, or collects approvals as a proposal: in a file, or on the nodes.
 
 mod proposal;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -19,7 +19,9 @@ use keymend_protocol::cluster::{
     Change, ClusterState, DEFAULT_PROPOSAL_LIFETIME, Record, SignedChange,
 };
 
-pub use self::proposal::{add_approval, read_adoptions, read_proposal, write_proposal};
+pub use self::proposal::{
+    ProposalLocation, add_approval, read_adoptions, read_proposal, write_proposal,
+};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::parse_duration;
@@ -67,6 +69,20 @@ pub async fn submit_change(
     }
 }
 
+/// Publishes `signed`, and describes it.
+pub async fn publish_proposal(
+    context: &Context,
+    session: &Session,
+    signed: &SignedChange,
+) -> Result<()> {
+    let node_count = session.publish_proposal(signed).await?;
+    context.output.print_report(&ChangeReport::new(signed, &session.get_state())?)?;
+    context
+        .output
+        .print_note(format_args!("Published on {node_count} nodes; see `keymend proposal list`."));
+    Ok(())
+}
+
 /// What happens to the change that a command builds.
 #[derive(Debug, Args)]
 #[command(next_help_heading = "Approval")]
@@ -77,6 +93,9 @@ pub struct ApprovalArguments {
     /// Write the change to a new proposal file instead of submitting it
     #[arg(long, value_name = "FILE")]
     pub propose: Option<PathBuf>,
+    /// Publish the change on the nodes as a proposal instead of submitting it
+    #[arg(long, conflicts_with_all = ["propose", "dry_run", "offline", "force"])]
+    publish: bool,
     /// The time within which the change must be submitted [default: 7d]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     expires_in: Option<Duration>,
@@ -114,11 +133,16 @@ impl ApprovalArguments {
 
     /// Sets the expiry of a schedule, and returns the end of its `waiting_period`.
     pub fn plan_schedule(&mut self, waiting_period: Duration) -> u64 {
-        let is_direct = self.propose.is_none() && !self.offline;
+        let is_direct = !self.is_proposal() && !self.offline;
         let (expires_at_ms, not_before_ms) =
             compute_schedule_times(waiting_period, self.expires_in, is_direct, get_unix_time_ms());
         self.expires_at_ms = Some(expires_at_ms);
         not_before_ms
+    }
+
+    /// Returns whether the change waits for further approvals.
+    pub fn is_proposal(&self) -> bool {
+        self.propose.is_some() || self.publish
     }
 
     /// Merges the state of the reachable nodes.
@@ -128,12 +152,12 @@ impl ApprovalArguments {
         Ok(session)
     }
 
-    /// Approves `signed`, the proposal at `path`. Submits it if it has a quorum, and else saves it.
+    /// Approves `signed`, the proposal at `location`. Submits it if it has a quorum, and else saves it.
     pub async fn advance_proposal(
         &self,
         context: &Context,
         session: &Session,
-        path: &Path,
+        location: &ProposalLocation,
         mut signed: SignedChange,
     ) -> Result<()> {
         let state = session.get_state();
@@ -143,9 +167,9 @@ impl ApprovalArguments {
             return submit_change(context, session, signed, &keys).await;
         }
         check_approval(&state, &signed, session.overrides, get_unix_time_ms())?;
-        write_proposal(path, &signed, WriteMode::ReplacePublic)?;
+        location.save_proposal(session, &signed).await?;
         context.output.print_report(&ChangeReport::new(&signed, &state)?)?;
-        let message = format!("{path:?} has no quorum yet; pass it to another operator");
+        let message = format!("{location} has no quorum yet; pass it to another operator");
         Err(Failure::Incomplete(message).into())
     }
 
@@ -169,12 +193,15 @@ impl ApprovalArguments {
         let expires_at_ms = self.expires_at_ms.unwrap_or(get_unix_time_ms() + lifetime_ms);
         let mut signed = state.create_proposal(&change, expires_at_ms);
         let keys = self.add_approvals(&mut signed, &state)?;
-        if !self.dry_run && self.propose.is_none() {
+        if !self.dry_run && !self.is_proposal() {
             return submit_change(context, session, signed, &keys).await;
         }
         session.check_proposal(&signed).await?;
         if let Some(path) = &self.propose {
             write_proposal(path, &signed, WriteMode::CreatePublic)?;
+        }
+        if self.publish {
+            return publish_proposal(context, session, &signed).await;
         }
         context.output.print_report(&ChangeReport::new(&signed, &state)?)
     }

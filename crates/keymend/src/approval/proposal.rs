@@ -1,15 +1,77 @@
-//! The files of proposals and adoptions.
+//! The files of proposals and adoptions, and published proposals.
 
-use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::{fmt, fs};
 
 use anyhow::{Context, Result, ensure};
-use keymend_admin::{Adoptions, OperatorKey, check_own_version, get_new_operators};
+use keymend_admin::{Adoptions, OperatorKey, Session, check_own_version, get_new_operators};
 use keymend_api::{WriteMode, write_file};
+use keymend_types::ChangeDigest;
 use keymend_types::cluster::{ClusterState, SignedChange};
 use serde::Serialize;
 
+use crate::failure::Failure;
 use crate::private_key::PrivateKey;
+
+/// Where a proposal collects its approvals.
+#[derive(Clone, Debug)]
+pub enum ProposalLocation {
+    File(PathBuf),
+    /// T16: on the nodes.
+    Published(ChangeDigest),
+}
+
+impl From<std::ffi::OsString> for ProposalLocation {
+    /// A digest names a published proposal, unless a file has that name.
+    fn from(text: std::ffi::OsString) -> Self {
+        match text.to_str().map(str::parse) {
+            Some(Ok(digest)) if !Path::new(&text).exists() => Self::Published(digest),
+            _ => Self::File(text.into()),
+        }
+    }
+}
+
+impl fmt::Display for ProposalLocation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::File(path) => write!(formatter, "{path:?}"),
+            Self::Published(digest) => write!(formatter, "proposal {digest}"),
+        }
+    }
+}
+
+impl ProposalLocation {
+    /// Returns whether the proposal is available without a network.
+    pub fn is_file(&self) -> bool {
+        matches!(self, Self::File(_))
+    }
+
+    pub async fn load_proposal(&self, session: &Session) -> Result<SignedChange> {
+        let digest = match self {
+            Self::File(path) => return read_proposal(path),
+            Self::Published(digest) => digest,
+        };
+        let signed = match session.get_state().get_changes().get(digest) {
+            Some(applied) => Some(SignedChange { submission: None, ..applied.clone() }),
+            None => session.fetch_proposals().await?.get_proposal(digest).cloned(),
+        };
+        let signed = signed.ok_or_else(|| {
+            Failure::Refused(format!(
+                "no reachable node has {self}; it has expired, or all have restarted since its publication"
+            ))
+        })?;
+        check_own_version(&signed)?;
+        Ok(signed)
+    }
+
+    /// Stores the approvals of `signed`.
+    pub async fn save_proposal(&self, session: &Session, signed: &SignedChange) -> Result<()> {
+        match self {
+            Self::File(path) => write_proposal(path, signed, WriteMode::ReplacePublic),
+            Self::Published(_) => Ok(session.publish_proposal(signed).await.map(drop)?),
+        }
+    }
+}
 
 /// Approves `signed` with the key at `key_path`, which must belong to a current operator or to
 /// a new operator of a rotation. Returns that key.

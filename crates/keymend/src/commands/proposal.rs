@@ -1,48 +1,52 @@
 //! `keymend proposal`.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::io::{self, IsTerminal};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use keymend_admin::{Adoptions, ChangeReport, Overrides, check_approval, get_unix_time_ms};
+use keymend_admin::{
+    Adoptions, ChangeReport, Overrides, Session, check_approval, check_own_version,
+    get_unix_time_ms,
+};
 use keymend_api::WriteMode;
+use keymend_crypto::identity::PublicKey;
 use keymend_protocol::ChangeDigest;
-use keymend_protocol::cluster::{Change, SignedChange};
+use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
 
 use crate::approval::{
-    HostArguments, add_approval, read_adoptions, read_proposal, submit_change, write_proposal,
+    HostArguments, ProposalLocation, add_approval, publish_proposal, read_adoptions, read_proposal,
+    submit_change, write_proposal,
 };
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::parsers::parse_public_key;
 use crate::private_key::PrivateKey;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
-    /// Describe a proposal in plain words, offline
+    /// Publish a proposal file on the nodes; a current operator must have approved it
+    Publish {
+        /// The proposal file
+        file: PathBuf,
+    },
+    /// Describe the published proposals that are neither submitted nor expired
+    List,
+    /// Describe a proposal in plain words; a file needs no network
     Show {
-        /// The proposal file
-        file: PathBuf,
+        /// The proposal file, or the digest of a published proposal
+        #[arg(value_name = "FILE_OR_DIGEST")]
+        location: ProposalLocation,
     },
-    /// Describe a proposal, ask for confirmation and add an approval to the file, offline
-    Approve {
-        /// The proposal file
-        file: PathBuf,
-        /// The operator's private key
-        #[arg(long, value_name = "FILE")]
-        operator_key: PathBuf,
-        /// Do not ask, provided that the change has this digest, as `proposal show` prints it
-        #[arg(long)]
-        digest: Option<ChangeDigest>,
-        #[command(flatten)]
-        omissions: OmissionArguments,
-    },
+    /// Describe a proposal, ask for confirmation and add an approval; a file needs no network
+    Approve(ApproveArguments),
     /// Send an approved proposal to the nodes
     Submit {
-        /// The proposal file, or several copies of it with different approvals
-        #[arg(required = true)]
-        files: Vec<PathBuf>,
+        /// The proposal file or its published digest, or several copies with different approvals
+        #[arg(required = true, value_name = "FILE_OR_DIGEST")]
+        locations: Vec<ProposalLocation>,
         /// The private key of the operator who submits it; --adoptions also needs a new operator's
         #[arg(long, value_name = "FILE")]
         operator_key: Vec<PathBuf>,
@@ -57,6 +61,24 @@ pub enum Command {
         #[command(flatten)]
         omissions: OmissionArguments,
     },
+}
+
+#[derive(Debug, Args)]
+pub struct ApproveArguments {
+    /// The proposal file, or the digest of a published proposal
+    #[arg(value_name = "FILE_OR_DIGEST")]
+    location: ProposalLocation,
+    /// The operator's private key
+    #[arg(long, value_name = "FILE")]
+    operator_key: PathBuf,
+    /// Do not ask, provided that the change has this digest, as `proposal show` prints it
+    #[arg(long)]
+    digest: Option<ChangeDigest>,
+    /// The key on the console of each replacement host; a published replacement needs them
+    #[arg(long, value_delimiter = ',', value_parser = parse_public_key)]
+    public_key: Vec<PublicKey>,
+    #[command(flatten)]
+    omissions: OmissionArguments,
 }
 
 /// What happens to the changes that were made after a rotation was proposed.
@@ -78,73 +100,135 @@ impl OmissionArguments {
 
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
+        context.run_until_interrupted(self.execute_command(context))
+    }
+
+    async fn execute_command(self, context: &Context) -> Result<()> {
         match self {
-            Self::Show { file } => context
-                .output
-                .print_report(&ChangeReport::new(&read_proposal(&file)?, &context.load_state()?)?),
-            Self::Approve { file, operator_key, digest, omissions } => {
-                approve_proposal(context, &file, &operator_key, digest, &omissions)
+            Self::Publish { file } => {
+                let (signed, session) = (read_proposal(&file)?, context.open_session(false).await?);
+                publish_proposal(context, &session, &signed).await
             }
-            Self::Submit { files, operator_key, offline, force, hosts, omissions } => {
-                let signed = merge_copies(&files)?;
+            Self::List => list_proposals(context).await,
+            Self::Show { location } => {
+                let session = context.open_session(location.is_file()).await?;
+                let signed = location.load_proposal(&session).await?;
+                context.output.print_report(&ChangeReport::new(&signed, &session.get_state())?)
+            }
+            Self::Approve(arguments) => arguments.approve_proposal(context).await,
+            Self::Submit { locations, operator_key, offline, force, hosts, omissions } => {
+                let is_local = offline || locations.iter().all(ProposalLocation::is_file);
+                let signed =
+                    merge_copies(&locations, &context.open_session(is_local).await?).await?;
                 let keys = operator_key.iter().map(PrivateKey::load_operator_key);
                 let keys = keys.collect::<Result<Vec<_>>>()?;
                 let records = match signed.parse_body()? {
                     Change::Records { records, .. } => records,
                     _ => Vec::new(),
                 };
-                context.run_until_interrupted(async {
-                    let (mut session, _) = hosts
-                        .open_checked_session(context, offline, |_| Ok(records.clone()))
-                        .await?;
-                    session.overrides.force = force;
-                    session.overrides.allow_omissions = omissions.allows_omissions();
-                    if let Some(path) = &omissions.adoptions {
-                        let adoptions = read_adoptions(path, &signed, &session.get_state())?;
-                        session.adoptions = adoptions.sign_submissions(&keys)?;
-                    }
-                    submit_change(context, &session, signed, &keys).await
-                })
+                let (mut session, _) =
+                    hosts.open_checked_session(context, offline, |_| Ok(records.clone())).await?;
+                session.overrides.force = force;
+                session.overrides.allow_omissions = omissions.allows_omissions();
+                if let Some(path) = &omissions.adoptions {
+                    let adoptions = read_adoptions(path, &signed, &session.get_state())?;
+                    session.adoptions = adoptions.sign_submissions(&keys)?;
+                }
+                submit_change(context, &session, signed, &keys).await
             }
         }
     }
 }
 
-fn approve_proposal(
-    context: &Context,
-    file: &Path,
-    key_path: &Path,
-    expected_digest: Option<ChangeDigest>,
-    omissions: &OmissionArguments,
-) -> Result<()> {
-    let (state, mut signed) = (context.load_state()?, read_proposal(file)?);
-    let overrides =
-        Overrides { allow_omissions: omissions.allows_omissions(), ..Overrides::default() };
-    check_approval(&state, &signed, overrides, get_unix_time_ms())?;
-    let load_adoptions = |path| read_adoptions(path, &signed, &state);
-    let adoptions = omissions.adoptions.as_deref().map(load_adoptions).transpose()?;
-    let adoption_count = adoptions.as_ref().map_or(0, Adoptions::count_changes);
-    let report = ChangeReport::new(&signed, &state)?.add_adoptions(adoption_count);
-    match expected_digest {
-        Some(expected) => ensure!(
-            report.digest == expected,
+/// A published proposal, and why it cannot be approved.
+#[derive(serde::Serialize)]
+struct ListedProposal {
+    #[serde(flatten)]
+    report: ChangeReport,
+    problem: Option<String>,
+}
+
+async fn list_proposals(context: &Context) -> Result<()> {
+    let session = context.open_session(false).await?;
+    let (state, proposals) = (session.get_state(), session.fetch_proposals().await?);
+    for signed in proposals.list_proposals() {
+        let verdict = check_own_version(signed).and_then(|()| {
+            check_approval(&state, signed, Overrides::default(), get_unix_time_ms())
+        });
+        let problem = verdict.err().map(|refusal| refusal.to_string());
+        let listed = ListedProposal { report: ChangeReport::new(signed, &state)?, problem };
+        let problem = listed.problem.iter().map(|problem| format!("Cannot be approved: {problem}"));
+        context.output.print_result(
+            &listed,
+            format_args!("{}{}", listed.report, problem.collect::<String>()),
+        )?;
+    }
+    if proposals.list_proposals().next().is_none() {
+        context.output.print_note("No proposal is published.");
+    }
+    Ok(())
+}
+
+impl ApproveArguments {
+    async fn approve_proposal(&self, context: &Context) -> Result<()> {
+        let Self { location, omissions, .. } = self;
+        let session = context.open_session(location.is_file()).await?;
+        let (state, mut signed) = (session.get_state(), location.load_proposal(&session).await?);
+        let overrides =
+            Overrides { allow_omissions: omissions.allows_omissions(), ..Overrides::default() };
+        check_approval(&state, &signed, overrides, get_unix_time_ms())?;
+        self.check_public_keys(&signed.parse_body()?, &state)?;
+        let load_adoptions = |path| read_adoptions(path, &signed, &state);
+        let adoptions = omissions.adoptions.as_deref().map(load_adoptions).transpose()?;
+        let adoption_count = adoptions.as_ref().map_or(0, Adoptions::count_changes);
+        let report = ChangeReport::new(&signed, &state)?.add_adoptions(adoption_count);
+        match self.digest {
+            Some(expected) => ensure!(
+                report.digest == expected,
+                Failure::Refused(format!(
+                    "{location} has the digest {}, not --digest {expected}",
+                    report.digest
+                ))
+            ),
+            None => {
+                // A signal ends this future at once, although the thread still reads the terminal.
+                let (sender, receiver) = tokio::sync::oneshot::channel();
+                let alternative = "read `keymend proposal show` and pass its digest as --digest";
+                std::thread::spawn(move || {
+                    sender.send(ask_for_confirmation(report, "change", alternative))
+                });
+                receiver.await??
+            }
+        }
+        let key = add_approval(&mut signed, &state, &self.operator_key)?;
+        if let Some((adoptions, path)) = adoptions.zip(omissions.adoptions.as_deref()) {
+            write_proposal(path, &adoptions.add_approvals(&key)?, WriteMode::ReplacePublic)?;
+        }
+        location.save_proposal(&session, &signed).await?;
+        context
+            .output
+            .print_report(&ChangeReport::new(&signed, &state)?.add_adoptions(adoption_count))
+    }
+
+    /// T1: one stolen operator key can publish a replacement by its own host.
+    fn check_public_keys(&self, change: &Change, state: &ClusterState) -> Result<()> {
+        let public_keys = change.get_records().iter().filter_map(|record| match record {
+            Record::Incarnation(approval) if state.get_nodes().contains_key(&approval.node_id) => {
+                Some(&approval.public_key)
+            }
+            _ => None,
+        });
+        ensure!(
+            (self.location.is_file() && self.public_key.is_empty())
+                || BTreeSet::from_iter(public_keys) == BTreeSet::from_iter(&self.public_key),
             Failure::Refused(format!(
-                "{file:?} has the digest {}, not --digest {expected}",
-                report.digest
+                "--public-key does not list exactly the keys of the replacements in {}; read each \
+                 key on its host's own console",
+                self.location
             ))
-        ),
-        None => ask_for_confirmation(
-            &report,
-            "change",
-            "read `keymend proposal show` and pass its digest as --digest",
-        )?,
+        );
+        Ok(())
     }
-    let key = add_approval(&mut signed, &state, key_path)?;
-    if let Some((adoptions, path)) = adoptions.zip(omissions.adoptions.as_deref()) {
-        write_proposal(path, &adoptions.add_approvals(&key)?, WriteMode::ReplacePublic)?;
-    }
-    write_proposal(file, &signed, WriteMode::ReplacePublic)?;
-    context.output.print_report(&ChangeReport::new(&signed, &state)?.add_adoptions(adoption_count))
 }
 
 /// Shows `description`, and fails unless the user approves the `subject`. `alternative` says how to
@@ -165,11 +249,15 @@ pub fn ask_for_confirmation(
 }
 
 /// Joins the approvals of several copies of one proposal.
-fn merge_copies(files: &[PathBuf]) -> Result<SignedChange> {
-    let mut merged = read_proposal(&files[0])?;
-    for file in &files[1..] {
-        let copy = read_proposal(file)?;
-        ensure!(copy.body == merged.body, "{file:?} and {:?} propose different changes", files[0]);
+async fn merge_copies(locations: &[ProposalLocation], session: &Session) -> Result<SignedChange> {
+    let mut merged = locations[0].load_proposal(session).await?;
+    for location in &locations[1..] {
+        let copy = location.load_proposal(session).await?;
+        ensure!(
+            copy.body == merged.body,
+            "{location} and {} propose different changes",
+            locations[0]
+        );
         copy.approvals.into_iter().for_each(|approval| {
             if !merged.approvals.contains(&approval) {
                 merged.approvals.push(approval);

@@ -69,6 +69,71 @@ async fn second_operator_submits_one_proposal_for_two_nodes_from_an_outdated_fil
     }
 }
 
+/// T16: the operators share nothing but the nodes.
+#[tokio::test(flavor = "multi_thread")]
+async fn published_replacement_needs_no_file_and_each_approver_enters_the_key() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    let [key_4, key_5] = start_waiting_hosts(&workspace, &cluster, [4, 5]).await;
+    workspace.write_file("second.json", workspace.read_file("cluster.json"));
+    let as_second = "--cluster second.json --operator-key operator-2.key";
+    let list_proposals = || workspace.run_command("proposal list --cluster second.json");
+    let publish_replacement = |node_id: u32, key: &str| {
+        let options = "--publish --operator-key operator-1.key";
+        let report =
+            workspace.run_json(&format!("node approve {node_id} --public-key {key} {options}"));
+        report["digest"].as_str().unwrap().to_owned()
+    };
+    let digest = publish_replacement(4, &key_4);
+    assert!(list_proposals().contains(&digest) && list_proposals().contains("1 of the required 2"));
+    let approval = format!("proposal approve {digest} --digest {digest} {as_second}");
+    for option in [String::new(), format!("--public-key {key_5}")] {
+        workspace.expect_error(1, &format!("{approval} {option}"), "its host's own console");
+    }
+    workspace.run_command(&format!("{approval} --public-key {key_4}"));
+    assert!(
+        workspace.run_command(&format!("proposal show {digest}")).contains("2 of the required 2")
+    );
+    assert_eq!(workspace.run_json("cluster status")["awaiting_approval"], json!([4, 5]));
+    workspace.run_command(&format!("proposal submit {digest} {as_second}"));
+    assert_eq!(list_proposals(), "");
+
+    let completion = format!("node approve 5 --public-key {key_5} --watch {as_second}");
+    workspace.expect_error(1, &format!("{completion} --from-published"), "no published proposal");
+    let digest = publish_replacement(5, &key_5);
+    for option in ["--from-published".into(), format!("--from-proposal {digest}")] {
+        assert!(workspace.run_command(&format!("{completion} {option}")).contains("20 held"));
+    }
+}
+
+/// T16
+#[tokio::test(flavor = "multi_thread")]
+async fn node_keeps_only_a_proposal_that_an_operator_has_approved() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command("layout set-rate 7 --propose a.json");
+    workspace.expect_error(1, "proposal publish a.json", "0 valid approvals");
+    let (client, text) = (cluster.create_client(Default::default()), workspace.read_file("a.json"));
+    let error = client.publish_proposal(NodeId(1), &serde_json::from_str(&text).unwrap()).await;
+    assert!(error.unwrap_err().to_string().contains("0 valid approvals"));
+    crate::approval::approve_proposal(&workspace, "a.json", 1);
+    let digest =
+        workspace.run_json("proposal publish a.json")["digest"].as_str().unwrap().to_owned();
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    crate::fencing::restart_node(&workspace, &cluster, 1).await;
+    assert_eq!(workspace.run_json("proposal list")["problem"], json!(null));
+    workspace.run_command(&format!("layout set-rate 8 {APPROVAL}"));
+    assert!(workspace.run_command("proposal list").contains("Cannot be approved"));
+    let approval =
+        format!("proposal approve {digest} --digest {digest} --operator-key operator-2.key");
+    workspace.expect_error(1, &approval, "propose the change again");
+    workspace.expect_error(
+        1,
+        &format!("proposal show {}", "0".repeat(32)),
+        "no reachable node has",
+    );
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn second_operator_approves_nothing_beyond_the_arguments() {
     let workspace = Workspace::new();

@@ -290,7 +290,7 @@ async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArgument
         }
     }
     // These records repeat a status, so that a later disabling of a duplicate outdates the proposal.
-    for &key_id in duplicate_ids.difference(&enabled_ids).filter(|_| approval.propose.is_some()) {
+    for &key_id in duplicate_ids.difference(&enabled_ids).filter(|_| approval.is_proposal()) {
         if state.get_key_status(&key_id) == KeyStatus::Enabled {
             records.push(state.propose_key_status(key_id, KeyStatus::Enabled));
         } else if disablings.get(&key_id).is_some_and(|disabling| disabling.is_hold) {

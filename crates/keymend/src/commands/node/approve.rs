@@ -1,18 +1,17 @@
 //! `keymend node approve`.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use keymend_admin::cluster_status::get_node;
-use keymend_admin::{ChangeReport, Error, Session, get_unix_time_ms};
+use keymend_admin::{ChangeReport, Error, Session, check_approval, get_unix_time_ms};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Change, ClusterState, Incarnation, NodeRecord, Record};
 
 use super::{AddressArguments, watch_recovery};
-use crate::approval::{ApprovalArguments, HostArguments, read_proposal};
+use crate::approval::{ApprovalArguments, HostArguments, ProposalLocation};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::{parse_node_id, parse_public_key};
@@ -28,10 +27,13 @@ pub struct Arguments {
     #[command(flatten)]
     addresses: AddressArguments,
     /// Approve this proposal if it matches the other arguments, and submit it once it has a quorum
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["propose", "dry_run", "offline", "expires_in"])]
-    from_proposal: Option<PathBuf>,
+    #[arg(long, value_name = "FILE_OR_DIGEST", conflicts_with_all = ["propose", "publish", "dry_run", "offline", "expires_in"])]
+    from_proposal: Option<ProposalLocation>,
+    /// Like --from-proposal, for the published proposal that matches the other arguments
+    #[arg(long, conflicts_with_all = ["from_proposal", "propose", "publish", "dry_run", "offline", "expires_in"])]
+    from_published: bool,
     /// Show the progress of the recovery until it is complete
-    #[arg(long, conflicts_with_all = ["propose", "dry_run", "offline"])]
+    #[arg(long, conflicts_with_all = ["propose", "publish", "dry_run", "offline"])]
     watch: bool,
     #[command(flatten)]
     hosts: HostArguments,
@@ -57,8 +59,12 @@ impl Arguments {
         let (mut session, mut records) =
             self.hosts.open_checked_session(context, self.approval.offline, build_records).await?;
         session.overrides.force = self.approval.force;
-        let result = if let Some(path) = &self.from_proposal {
-            self.approve_matching_proposal(context, &session, path, &records).await
+        let location = match self.from_published {
+            true => Some(Self::find_published_proposal(&session, &records).await?),
+            false => self.from_proposal.clone(),
+        };
+        let result = if let Some(location) = &location {
+            self.approve_matching_proposal(context, &session, location, &records).await
         } else {
             if self.accept_key_loss {
                 records.extend(session.propose_risk_acceptance(&records).await);
@@ -109,38 +115,59 @@ impl Arguments {
         Ok(public_keys)
     }
 
+    /// Returns the current proposal with the effects `expected` that has the most approvals.
+    async fn find_published_proposal(
+        session: &Session,
+        expected: &[Record],
+    ) -> Result<ProposalLocation> {
+        let (state, proposals) = (session.get_state(), session.fetch_proposals().await?);
+        let matches = proposals.list_proposals().filter(|signed| {
+            signed.parse_body().is_ok_and(|change| has_effects(change.get_records(), expected))
+                && check_approval(&state, signed, session.overrides, get_unix_time_ms()).is_ok()
+        });
+        let signed = matches.max_by_key(|signed| signed.approvals.len()).ok_or_else(|| {
+            Failure::Refused(
+                "no published proposal has these node IDs, public keys and addresses; compare both \
+                 the arguments and `keymend proposal list` with the hosts' consoles".into(),
+            )
+        })?;
+        Ok(ProposalLocation::Published(signed.compute_digest()))
+    }
+
     /// The arguments are the operator's confirmation, so the proposal may have no other effect.
     async fn approve_matching_proposal(
         &self,
         context: &Context,
         session: &Session,
-        path: &Path,
+        location: &ProposalLocation,
         expected: &[Record],
     ) -> Result<()> {
-        let signed = read_proposal(path)?;
+        let signed = location.load_proposal(session).await?;
         let Change::Records { records, .. } = signed.parse_body()? else {
-            bail!(Failure::Refused(format!("{path:?} does not replace a node")));
+            bail!(Failure::Refused(format!("{location} does not replace a node")));
         };
-        let (acceptances, proposed): (Vec<_>, Vec<_>) =
-            records.iter().partition(|record| record.is_risk_acceptance());
-        let is_expected =
-            proposed.into_iter().map(clear_sequence).eq(expected.iter().map(clear_sequence));
         ensure!(
-            is_expected,
+            has_effects(&records, expected),
             Failure::Refused(format!(
-                "{path:?} has other node IDs, public keys, addresses or effects than the arguments; \
+                "{location} has other node IDs, public keys, addresses or effects than the arguments; \
                  compare both the arguments and `keymend proposal show` with the hosts' consoles"
             ))
         );
         ensure!(
-            self.accept_key_loss || acceptances.is_empty(),
+            self.accept_key_loss || !records.iter().any(Record::is_risk_acceptance),
             Failure::Refused(format!(
-                "the approval of {path:?} needs --accept-key-loss:\n{}",
+                "the approval of {location} needs --accept-key-loss:\n{}",
                 ChangeReport::new(&signed, &session.get_state())?
             ))
         );
-        self.approval.advance_proposal(context, session, path, signed).await
+        self.approval.advance_proposal(context, session, location, signed).await
     }
+}
+
+/// Returns whether `records` are the `expected` ones, apart from the risk that they accept.
+fn has_effects(records: &[Record], expected: &[Record]) -> bool {
+    let effects = records.iter().filter(|record| !record.is_risk_acceptance());
+    effects.map(clear_sequence).eq(expected.iter().map(clear_sequence))
 }
 
 /// Clears the fields that no argument determines. The preconditions check the sequence numbers.
