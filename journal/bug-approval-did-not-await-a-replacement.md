@@ -11,4 +11,6 @@ which can be days earlier.
 
 **Limit.** The time is that of the submitter's clock, and an `--offline` submission can reach the nodes later. The command then does not wait, and counts the node's shares as missing.
 
-**Test.** `replacement_is_awaited_after_the_submission_of_an_old_proposal`.
+**Later.** The time of the submission still missed an approval that was delivered late. The node now reports when it got its approval.
+
+**Tests.** `replacement_is_awaited_after_it_gets_its_approval`, `node_reports_when_it_has_got_its_approval`.

@@ -19,14 +19,8 @@ use crate::{Error, Result};
 /// Bounds the status queries of one call while the cluster state keeps changing.
 const MAX_QUERY_COUNT: usize = 3;
 
-/// Bounds the wait for a silent node. A status needs no other node, so a live one answers at once.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
-
 /// Bounds a second query, if the link may be too slow for any node to answer the first.
 const SLOW_STATUS_TIMEOUT: Duration = Duration::from_secs(12);
-
-/// Bounds the wait for an address that a status query has just found silent.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The error for a cluster file without an address from which to fetch later changes.
 pub const NO_NODES_MESSAGE: &str = "the cluster file lists no nodes, like the one that `cluster \
@@ -118,9 +112,11 @@ impl ClusterStatus {
             let client = client.with_timeout(timeout);
             join_all(node_ids.iter().map(|node_id| client.get_node_status(*node_id))).await
         };
-        let mut results = query_statuses(STATUS_TIMEOUT).await;
-        let remaining = client.get_timeout().saturating_sub(STATUS_TIMEOUT);
-        if remaining > STATUS_TIMEOUT && results.iter().all(Result::is_err) {
+        // A status needs no other node, so a live one answers at once.
+        let status_timeout = client.get_status_timeout();
+        let mut results = query_statuses(status_timeout).await;
+        let remaining = client.get_timeout().saturating_sub(status_timeout);
+        if remaining > status_timeout && results.iter().all(Result::is_err) {
             results = query_statuses(remaining.min(SLOW_STATUS_TIMEOUT)).await;
         }
         let mut cluster_status = Self::default();
@@ -156,7 +152,8 @@ pub async fn find_waiting_hosts<'a>(
     client: &Client,
     addresses: impl IntoIterator<Item = &'a str>,
 ) -> BTreeMap<&'a str, WaitingHost> {
-    let client = client.with_timeout(PROBE_TIMEOUT);
+    // A status query has just found these addresses silent.
+    let client = client.with_timeout(client.get_status_timeout() * 2 / 3);
     let probe_address = async |address: &'a str| {
         let (public_key, status) = client.probe_address(address).await.ok()?;
         let host = WaitingHost { node_id: status.node_id, public_key };

@@ -62,6 +62,9 @@ pub(crate) struct Shared {
 pub struct ClientOptions {
     /// The longest that a call takes, retries included. The default is 10 s and the maximum 240 s.
     pub timeout: Duration,
+    /// How long `keymend-admin` waits for a node's status before it counts that node as unreachable.
+    /// The default is 3 s.
+    pub status_timeout: Duration,
     /// Whether each signature is verified before it is returned. Turning this off saves one
     /// verification per signature, but lets one node return an invalid signature: do it only if
     /// the caller verifies them all itself.
@@ -77,6 +80,7 @@ impl Default for ClientOptions {
     fn default() -> Self {
         Self {
             timeout: Duration::from_secs(10),
+            status_timeout: Duration::from_secs(3),
             verify_signatures: true,
             sync_interval: Duration::from_secs(5),
             cluster_file: None,
@@ -175,6 +179,11 @@ impl Client {
     /// Returns a clone whose calls have another timeout. Nodes drop a signing request at its end.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(MAX_TIMEOUT), ..self.clone() }
+    }
+
+    /// Returns [`ClientOptions::status_timeout`].
+    pub fn get_status_timeout(&self) -> Duration {
+        self.shared.options.status_timeout
     }
 
     /// Returns the timeout of each call.

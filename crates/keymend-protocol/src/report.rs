@@ -181,6 +181,7 @@ impl NodeView<'_> {
             pending: self.reconciler.count_pending_range_keys(self.context),
             unheard_peers: self.reconciler.list_unheard_peers(self.context).collect(),
             last_repair_ms: self.reconciler.last_repair_at.map(count_milliseconds),
+            approval_ms: self.context.gossip.approved_at.map(count_milliseconds),
             uptime_ms: count_milliseconds(self.context.get_now()),
             ..RecoveryStatus::default()
         };

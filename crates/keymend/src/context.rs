@@ -43,6 +43,9 @@ pub struct Context {
     /// The timeout of each request, retries included
     #[arg(long, global = true, default_value = "10s", value_parser = parse_duration, value_name = "DURATION")]
     timeout: Duration,
+    /// A node that takes longer to report its status counts as unreachable
+    #[arg(long, global = true, default_value = "3s", value_parser = parse_duration, value_name = "DURATION")]
+    status_timeout: Duration,
     #[command(flatten)]
     pub output: Output,
     /// The command's first client, which updates the cluster file when the command ends.
@@ -102,7 +105,11 @@ impl Context {
 
     /// Returns the SDK's options.
     pub fn get_client_options(&self) -> ClientOptions {
-        ClientOptions { timeout: self.timeout, ..ClientOptions::default() }
+        ClientOptions {
+            timeout: self.timeout,
+            status_timeout: self.status_timeout,
+            ..ClientOptions::default()
+        }
     }
 
     /// Returns a client that signs its requests.

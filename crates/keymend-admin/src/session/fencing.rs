@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use keymend_client::Client;
 use keymend_types::NodeId;
-use keymend_types::api::NodeStatus;
+use keymend_types::api::RecoveryStatus;
 use keymend_types::cluster::{ClusterState, Record};
 
 use super::{MAX_STATUS_AGE, Session};
@@ -14,27 +14,16 @@ use crate::checks::hosts::check_hosts;
 use crate::checks::outdated_state::{list_reusable_node_ids, list_unassessed_nodes};
 use crate::risk::{ShareRisk, assess_share_risk};
 use crate::text::{format_error, format_list};
-use crate::{Error, Refusal, Result, get_unix_time_ms};
+use crate::{Error, Refusal, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A starting node waits 2.5 s for silent peers, and then examines the dealings that it interrupted.
 const MIN_START_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Returns whether the node may lack a share, and its start or its approval was within `timeout` of `now_ms`.
-fn is_starting(status: &NodeStatus, state: &ClusterState, now_ms: u64, timeout: Duration) -> bool {
-    let is_recent = |age_ms| Duration::from_millis(age_ms) < timeout;
-    // The uptime of a replacement includes its wait for the approval.
-    let is_recently_approved = |(incarnation, _)| {
-        let approval = Record::Incarnation(incarnation);
-        state.get_changes().values().any(|change| {
-            let submitted_at_ms = change.submission.map_or(0, |signed| signed.submitted_at_ms);
-            is_recent(now_ms.saturating_sub(submitted_at_ms))
-                && change.parse_body().is_ok_and(|body| body.get_records().contains(&approval))
-        })
-    };
-    !status.recovery.has_settled_shares
-        && (is_recent(status.recovery.uptime_ms)
-            || state.get_current_incarnation(status.node_id).is_some_and(is_recently_approved))
+/// Returns whether the node may lack a share, and has started or got its approval within `timeout`.
+fn is_starting(recovery: &RecoveryStatus, timeout: Duration) -> bool {
+    let age_ms = recovery.uptime_ms.saturating_sub(recovery.approval_ms.unwrap_or(0));
+    !recovery.has_settled_shares && Duration::from_millis(age_ms) < timeout
 }
 
 impl Session {
@@ -128,9 +117,8 @@ impl Session {
     /// and cannot yet tell whether they lack a share.
     async fn list_awaited_nodes(&self, records: &[Record], timeout: Duration) -> Vec<NodeId> {
         let state = self.get_state();
-        let now_ms = get_unix_time_ms();
         let statuses = self.cluster_status.iter().flat_map(|status| status.statuses.values());
-        let starting = statuses.filter(|status| is_starting(status, &state, now_ms, timeout));
+        let starting = statuses.filter(|status| is_starting(&status.recovery, timeout));
         let node_ids: Vec<_> = starting.map(|status| status.node_id).collect();
         let fenced = list_fenced_nodes(records, &state);
         let needs_no_wait = node_ids.is_empty()
@@ -177,33 +165,21 @@ impl Session {
 
 #[cfg(test)]
 mod tests {
-    use keymend_crypto::identity::SigningKey;
-    use keymend_testbed::Operators;
-
     use super::*;
-    use crate::test_support::build_cluster_status;
 
     #[test]
-    fn replacement_is_awaited_after_the_submission_of_an_old_proposal() {
+    fn replacement_is_awaited_after_it_gets_its_approval() {
         const DAY_MS: u64 = 86_400_000;
-        let (mut operators, node_id, now_ms) =
-            (Operators::generate_with_nodes(5, 5), NodeId(1), get_unix_time_ms());
-        let key = SigningKey::generate(&mut rand::rng()).get_public_key();
-        let approval = operators.get_state().propose_incarnation(node_id, key, now_ms - DAY_MS);
-        operators.sign_records(vec![approval]).unwrap();
-        let state = operators.get_state();
-        for (node_id, uptime_ms, delay_ms, has_settled_shares, expected) in [
-            (node_id, DAY_MS, 0, false, true),
-            (node_id, DAY_MS, 0, true, false),
-            (node_id, DAY_MS, DAY_MS, false, false),
-            (node_id, 0, DAY_MS, false, true),
-            (NodeId(2), DAY_MS, 0, false, false),
+        for (uptime_ms, approval_ms, has_settled_shares, expected) in [
+            (DAY_MS, Some(DAY_MS), false, true),
+            (DAY_MS, Some(DAY_MS), true, false),
+            (2 * DAY_MS, Some(DAY_MS), false, false),
+            (0, None, false, true),
+            (DAY_MS, None, false, false),
         ] {
-            let mut status = build_cluster_status(state).statuses.remove(&node_id).unwrap();
-            status.recovery.uptime_ms = uptime_ms;
-            status.recovery.has_settled_shares = has_settled_shares;
-            let actual = is_starting(&status, state, now_ms + delay_ms, Duration::from_secs(10));
-            assert_eq!(actual, expected, "delay_ms {delay_ms}, {status:?}");
+            let recovery =
+                RecoveryStatus { uptime_ms, approval_ms, has_settled_shares, ..Default::default() };
+            assert_eq!(is_starting(&recovery, Duration::from_secs(10)), expected, "{recovery:?}");
         }
     }
 }

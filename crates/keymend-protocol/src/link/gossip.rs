@@ -45,6 +45,8 @@ pub(crate) struct Gossip {
     /// When this process first had the majorities of T3.
     majority_at: Option<Instant>,
     is_start_timer_running: bool,
+    /// When this process got its approval, unless it started with it.
+    pub(crate) approved_at: Option<Instant>,
     tag: u64,
     /// The tags of the states that this node has had, or would have had with its recent changes in
     /// another order. A peer with one of them knows nothing new.
@@ -77,6 +79,7 @@ impl Gossip {
         Self {
             majority_at: None,
             is_start_timer_running: false,
+            approved_at: None,
             tag: 0,
             past_tags: BTreeSet::new(),
             recent_changes: VecDeque::new(),
@@ -230,6 +233,10 @@ pub(crate) fn apply_cluster_state(context: &mut Context) {
         .cluster
         .get_current_incarnation(context.id)
         .filter(|(incarnation, _)| incarnation.public_key == public_key);
+    if current.is_some() && context.incarnation.is_none() && context.get_now() > context.started_at
+    {
+        context.gossip.approved_at = Some(context.get_now());
+    }
     context.incarnation = current.map(|(_, digest)| digest);
     let was_approved = context
         .cluster

@@ -485,6 +485,25 @@ fn deferred_replacement_applies_once_a_second_peer_returns() {
     });
 }
 
+/// T8: `node approve` waits for a replacement by this time, however late its approval is delivered.
+#[test]
+fn node_reports_when_it_has_got_its_approval() {
+    let (mut cluster, _) = start_nodes(5);
+    cluster.crash_node(NodeId(5));
+    cluster.start_blank_node(NodeId(5));
+    let public_key = cluster.get_incarnation_key(NodeId(5)).get_public_key();
+    let record = cluster.get_cluster_state().propose_incarnation(NodeId(5), public_key, 0);
+    let approval = cluster.approve_records(vec![record]);
+    cluster.run_for(30 * SECOND);
+    submit_to_all(&mut cluster, &approval);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(get_recovery(&cluster, NodeId(5)).approval_ms.unwrap() / 1000, 30);
+    cluster.crash_node(NodeId(5));
+    cluster.restart_node(NodeId(5));
+    cluster.run_for(SECOND);
+    assert_eq!(get_recovery(&cluster, NodeId(5)).approval_ms, None);
+}
+
 /// P6: node 1 holds the messages of node 2, and no pull releases them.
 #[test]
 fn deferred_replacement_causes_no_continuous_pulls() {

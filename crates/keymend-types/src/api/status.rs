@@ -364,6 +364,9 @@ pub struct RecoveryStatus {
     pub last_repair_ms: Option<u64>,
     /// Milliseconds since the node started.
     pub uptime_ms: u64,
+    /// Milliseconds from the node's start to its approval, if it has waited for that.
+    #[serde(default)]
+    pub approval_ms: Option<u64>,
 }
 
 /// A node's view of a cell peer.

@@ -172,6 +172,22 @@ async fn status_query_is_repeated_if_no_node_answers_in_time() {
     assert!(output.status.success(), "{output:?}");
 }
 
+/// The pause stands for one node with a slow link.
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_node_is_reachable_with_a_longer_status_timeout() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    cluster.pause_node(NodeId(1)).unwrap();
+    let mut command = workspace.build_command("cluster status --json --status-timeout 1m");
+    let slow_command = command.spawn().unwrap();
+    let is_listed = |status: serde_json::Value| status.to_string().contains("unreachable: ");
+    assert!(is_listed(workspace.run_json("cluster status")));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    cluster.resume_node(NodeId(1)).unwrap();
+    let output = slow_command.wait_with_output().unwrap();
+    assert!(!is_listed(serde_json::from_slice(&output.stdout).unwrap()), "{output:?}");
+}
+
 /// The nodes 1 and 2 miss an addition, and node 3 is restored to before it.
 #[tokio::test(flavor = "multi_thread")]
 async fn restored_node_completes_no_outdated_majority() {
