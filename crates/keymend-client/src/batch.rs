@@ -14,9 +14,10 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::cluster::View;
-use crate::dispatch::{SentAttempt, build_first_hint, select_endpoint};
+use crate::dispatch::{SentAttempt, build_first_hint};
 use crate::endpoint::{Endpoint, Reservation};
 use crate::exchange::{decode_results, encode_requests};
+use crate::routing::Query;
 use crate::task::unwrap_output;
 use crate::{Client, Error, Result};
 
@@ -70,7 +71,7 @@ impl Client {
             return vec![self.dispatch_request(request, None, deadline).await];
         }
         // Each group is a task, so that its signatures are verified in parallel with the others.
-        let (groups, unrouted) = build_groups(&self.shared.cluster.get_view(), &requests);
+        let (groups, unrouted) = build_groups(self, &self.shared.cluster.get_view(), &requests);
         let mut tasks = JoinSet::new();
         for group in groups {
             tasks.spawn(self.clone().execute_group(requests.clone(), group, deadline));
@@ -138,7 +139,7 @@ impl Client {
 
 /// Adds each item to a group at one of its holders, or else starts one at its best holder.
 /// Also returns the items for which no node is known.
-fn build_groups(view: &View, requests: &[Request]) -> (Vec<Group>, Vec<usize>) {
+fn build_groups(client: &Client, view: &View, requests: &[Request]) -> (Vec<Group>, Vec<usize>) {
     let now = Instant::now();
     let (mut groups, mut unrouted) = (Vec::<Group>::new(), Vec::new());
     for (index, request) in requests.iter().enumerate() {
@@ -151,7 +152,8 @@ fn build_groups(view: &View, requests: &[Request]) -> (Vec<Group>, Vec<usize>) {
                 && holders.is_some_and(|holders| holders.contains(&group.endpoint.node_id))
         };
         let group_index = groups.iter().position(can_join).or_else(|| {
-            let endpoint = select_endpoint(view, seed, &[], &[], now)?;
+            let endpoint =
+                client.select_route(view, Query { seed, ..Query::default() }, now)?.endpoint;
             groups.push(Group { endpoint, members: Vec::new(), payload_bytes: 0 });
             Some(groups.len() - 1)
         });

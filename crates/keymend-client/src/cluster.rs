@@ -60,7 +60,7 @@ impl View {
     ) -> Arc<Self> {
         let get_endpoint = |node_id: NodeId| {
             let existing = previous.and_then(|view| view.endpoints.get(&node_id)).cloned();
-            let create_endpoint = || Endpoint::new(node_id, cluster.clone(), environment.clone());
+            let create_endpoint = || Endpoint::new(node_id, cluster.clone());
             (node_id, existing.unwrap_or_else(|| Arc::new(create_endpoint())))
         };
         let nodes = state.get_nodes().values().filter(|node| !node.removed);

@@ -12,9 +12,10 @@ use keymend_types::api::{AttemptHint, Item, Operation, Request, Response};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use crate::dispatch::{SentAttempt, build_first_hint, select_endpoint};
+use crate::dispatch::{SentAttempt, build_first_hint};
 use crate::endpoint::Reservation;
 use crate::exchange::{decode_results, encode_requests};
+use crate::routing::{Query, Route};
 use crate::{Client, Result};
 
 /// The longest wait for further calls, before the runtime rounds it up to its next millisecond.
@@ -52,13 +53,15 @@ impl Client {
     /// Returns `None` unless even the best node for `item` has a request of this client in flight.
     fn find_combining_delay(&self, item: &Item, now: Instant) -> Option<Duration> {
         let Operation::Sign(arguments) = &item.operation else { return None };
-        let delay = self.shared.pacing.lock().get_smoothed_latency() / LATENCY_DIVISOR;
+        let delay = self.shared.pacing.lock().get_attempt_duration() / LATENCY_DIVISOR;
         let delay = delay.min(MAX_DELAY).min(self.timeout / LATENCY_DIVISOR);
         if delay < MIN_DELAY || arguments.payload.as_bytes().len() > MAX_PAYLOAD_BYTES {
             return None;
         }
         let (view, seed) = (self.shared.cluster.get_view(), arguments.key_id.get_seed());
-        (select_endpoint(&view, Some(seed), &[], &[], now)?.count_in_flight() > 0).then_some(delay)
+        let route =
+            self.select_route(&view, Query { seed: Some(seed), ..Query::default() }, now)?;
+        (route.endpoint.count_in_flight() > 0).then_some(delay)
     }
 
     /// The result is an error if the call was not sent. The caller then sends it alone.
@@ -103,7 +106,8 @@ impl Client {
         let mut attempts = Vec::with_capacity(calls.len());
         for (call, request) in calls.into_iter().zip(requests) {
             let seed = request.get_placement_seed();
-            let Some(endpoint) = select_endpoint(&view, seed, &[], &used_nodes, now) else {
+            let query = Query { seed, used_nodes: &used_nodes, ..Query::default() };
+            let Some(Route { endpoint, .. }) = self.select_route(&view, query, now) else {
                 continue;
             };
             if !used_nodes.contains(&endpoint.node_id) {

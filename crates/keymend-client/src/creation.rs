@@ -236,11 +236,10 @@ impl Client {
     ) -> Result<Option<(Vec<RequestId>, Vec<Holders>)>> {
         let client = self.get_signing_key()?.get_public_key();
         let placement = view.state.get_newest_layout().ok_or(Error::MissingLayout)?;
-        let (now, exclusions) = (Instant::now(), self.shared.dealing_reports.get_exclusions());
+        let exclusions = self.shared.dealing_reports.get_exclusions();
         let is_reachable = |node_id: NodeId| {
             let endpoint = view.endpoints.get(&node_id);
-            endpoint
-                .is_some_and(|endpoint| endpoint.compute_rank(now).0 < Reachability::Unreachable)
+            endpoint.is_some_and(|endpoint| endpoint.get_reachability() < Reachability::Unreachable)
         };
         let is_usable = |node_id: &NodeId| is_reachable(*node_id) && exclusions.can_deal(*node_id);
         // A full search by every waiting creation would delay this client's other requests.

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use keymend_api::{Environment, WARM_UP_HEADER};
+use keymend_api::WARM_UP_HEADER;
 use keymend_types::NodeId;
 use keymend_types::cluster::ClusterState;
+use keymend_types::response_time::ResponseTime;
 use parking_lot::Mutex;
-use rand::RngExt;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::cluster::Cluster;
 use crate::connection::{Connection, HttpRequest, HttpResponse, STALL_TIMEOUT};
 use crate::dial_gate::DialGate;
-use crate::environment::EnvironmentRng;
+use crate::routing::RESPONSE_TIME_STEP;
 use crate::{Error, Result};
 
 /// A node that has not answered a probe for this long, plus 2 round trips, is silent.
@@ -36,20 +36,14 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(30);
 /// Applies until the first connection.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(25);
-/// How long a node stays less preferred after a retryable refusal or an invalid response.
+/// How long a node stays less preferred after it has failed an attempt.
 const PENALTY_DURATION: Duration = Duration::from_millis(250);
 /// How long a node stays less preferred after it was unreachable. It redials its peers within this time.
 const MIN_WARM_UP_DURATION: Duration = Duration::from_millis(1500);
-/// Routing treats one item in flight like this much round-trip time.
-const ITEM_COST_US: u64 = 1_000;
-/// What a further packet costs. It is less than [`DISTANCE_STEP_US`].
-pub(crate) const PACKET_COST_US: u64 = 8 * ITEM_COST_US;
-const PENALTY_COST_US: u64 = 200_000;
-/// Routing ignores differences in round-trip time below this.
-const DISTANCE_STEP_US: u64 = 10 * ITEM_COST_US;
-/// A node that looks distant is probed until it has this many round-trip samples. It gets no
-/// requests, so one slow handshake would otherwise exclude it for good.
-const MIN_DISTANT_SAMPLE_COUNT: u64 = 8;
+/// A node that is in use or is avoided gets a probe after this long without one.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(2);
+/// The same while it is slower than it has been, so that it is used again soon after it recovers.
+const MAX_SLOW_SAMPLE_AGE: Duration = Duration::from_millis(50);
 
 /// One node's connection and health.
 pub(crate) struct Endpoint {
@@ -57,7 +51,6 @@ pub(crate) struct Endpoint {
     /// The start of the last complete download of the node's cluster state. It is locked during one.
     pub(crate) synced_at: tokio::sync::Mutex<Option<Instant>>,
     cluster: Weak<Cluster>,
-    environment: Arc<dyn Environment>,
     health: Mutex<Health>,
     probe_progress: Notify,
     dial_gate: DialGate,
@@ -75,19 +68,19 @@ struct Health {
     probed_at: Option<Instant>,
     /// The running probe. It ends early with the runtime of the caller that started it.
     probe: Option<JoinHandle<()>>,
-    /// Includes the node's scheduling delay, so that a busy node is not mistaken for a silent one.
-    smoothed_round_trip: Option<Duration>,
+    /// Of probes. It includes the node's scheduling delay.
+    response_time: ResponseTime<Instant>,
+    /// The shortest of all probes.
     min_round_trip: Option<Duration>,
     /// The shortest handshake or exchange since the probe before the latest. Unlike a TCP handshake,
     /// it includes the link behind a proxy.
     min_response_time: Option<Duration>,
     /// The same since the latest probe.
     recent_response_time: Option<Duration>,
-    sample_count: u64,
     penalty_end: Option<Instant>,
     /// The node is less preferred until a response after this time lacks [`WARM_UP_HEADER`].
     min_warm_up_end: Option<Instant>,
-    in_flight_count: u64,
+    in_flight_count: u32,
 }
 
 /// What the client knows about a node at one instant, from best to worst.
@@ -99,6 +92,27 @@ pub(crate) enum Reachability {
     Silent,
     /// Connecting failed, or a probe is long overdue.
     Unreachable,
+}
+
+/// What routing and hedging know about a node at one instant.
+pub(crate) struct Prediction {
+    pub(crate) reachability: Reachability,
+    /// How long a probe would take now.
+    pub(crate) response_time: Duration,
+    /// The median of the recent probes. It is at most `response_time`.
+    pub(crate) usual_response_time: Duration,
+    /// Whether `response_time` needs a new sample.
+    pub(crate) is_outdated: bool,
+    pub(crate) in_flight_count: u32,
+    pub(crate) is_warming_up: bool,
+    pub(crate) is_penalized: bool,
+}
+
+impl Prediction {
+    /// Returns the time by which the node answers later than usual.
+    pub(crate) fn get_delay(&self) -> Duration {
+        self.response_time - self.usual_response_time
+    }
 }
 
 /// Counts one item as in flight to a node until it is dropped.
@@ -119,20 +133,39 @@ impl Drop for Reservation {
 
 impl Health {
     fn get_reachability(&self, now: Instant) -> Reachability {
-        let round_trip = self.smoothed_round_trip.unwrap_or(INITIAL_ROUND_TRIP);
-        let round_trip = round_trip.max(self.min_response_time.unwrap_or_default());
+        let round_trip = self.get_round_trip().max(self.min_response_time.unwrap_or_default());
         let silence = self.probed_at.map(|probed_at| now - probed_at).unwrap_or_default();
         if self.failure.is_some() || silence > REACHABILITY_TIMEOUT + 4 * round_trip {
             Reachability::Unreachable
-        } else if silence >= self.get_silence_timeout() {
+        } else if silence >= SILENCE_TIMEOUT + 2 * self.get_round_trip() {
             Reachability::Silent
         } else {
             Reachability::Responsive
         }
     }
 
-    fn get_silence_timeout(&self) -> Duration {
-        SILENCE_TIMEOUT + 2 * self.smoothed_round_trip.unwrap_or(INITIAL_ROUND_TRIP)
+    fn get_round_trip(&self) -> Duration {
+        match self.response_time.has_sample() {
+            true => self.response_time.get_median(),
+            false => INITIAL_ROUND_TRIP,
+        }
+    }
+
+    fn predict_response(&self, now: Instant) -> Prediction {
+        let usual_response_time = self.get_round_trip();
+        let response_time = self.response_time.predict_duration(now).max(usual_response_time);
+        let is_slow = response_time >= self.min_round_trip.unwrap_or_default() + RESPONSE_TIME_STEP;
+        let max_age = if is_slow { MAX_SLOW_SAMPLE_AGE } else { MAX_SAMPLE_AGE };
+        Prediction {
+            reachability: self.get_reachability(now),
+            response_time,
+            usual_response_time,
+            // A client connects to a node only when it needs it.
+            is_outdated: self.last_answer.is_some() && self.response_time.needs_probe(now, max_age),
+            in_flight_count: self.in_flight_count,
+            is_warming_up: self.min_warm_up_end.is_some(),
+            is_penalized: self.penalty_end > Some(now),
+        }
     }
 
     fn get_open_connection(&self) -> Option<Arc<Connection>> {
@@ -157,6 +190,11 @@ impl Health {
     fn record_response(&mut self, response: &HttpResponse, duration: Duration) {
         self.record_answer(response.headers().contains_key(WARM_UP_HEADER));
         self.record_response_time(duration);
+        // Any request takes at least as long as a probe.
+        let now = Instant::now();
+        if duration < self.response_time.predict_duration(now) {
+            self.response_time.record_response(now, now - duration);
+        }
     }
 
     fn record_response_time(&mut self, sample: Duration) {
@@ -165,73 +203,63 @@ impl Health {
         }
     }
 
-    /// One sample after a pause must not make the next silence hard to detect, so it is capped.
     fn record_round_trip(&mut self, sample: Duration) {
-        let smooth = |old: Duration| (7 * old + sample.min(2 * old + 4 * SILENCE_TIMEOUT)) / 8;
-        self.smoothed_round_trip = Some(self.smoothed_round_trip.map_or(sample, smooth));
-        self.min_round_trip = Some(self.min_round_trip.map_or(sample, |old| old.min(sample)));
-        self.sample_count += 1;
+        let now = Instant::now();
+        self.response_time.record_response(now, now - sample);
         self.min_response_time = self.recent_response_time.take();
     }
 }
 
 impl Endpoint {
-    pub(crate) fn new(
-        node_id: NodeId,
-        cluster: Weak<Cluster>,
-        environment: Arc<dyn Environment>,
-    ) -> Self {
+    pub(crate) fn new(node_id: NodeId, cluster: Weak<Cluster>) -> Self {
         Self {
             node_id,
             synced_at: Default::default(),
             cluster,
-            environment,
             health: Mutex::default(),
             probe_progress: Notify::new(),
             dial_gate: DialGate::default(),
         }
     }
 
-    /// Orders nodes for routing, lowest first. The random term spreads a hot key over its holders.
-    ///
-    /// A node that is not responsive gets a probe, so that it is used again soon after it returns.
-    pub(crate) fn compute_rank(self: &Arc<Self>, now: Instant) -> (Reachability, u64) {
+    /// Returns the present prediction. A node that is not responsive or is warming up gets a probe,
+    /// so that it is used again soon after it returns.
+    pub(crate) fn predict_response(self: &Arc<Self>, now: Instant) -> Prediction {
         let mut health = self.health.lock();
-        let reachability = health.get_reachability(now);
-        let round_trip_us = health.min_round_trip.unwrap_or(INITIAL_ROUND_TRIP).as_micros() as u64;
-        let distance_us = round_trip_us / DISTANCE_STEP_US * DISTANCE_STEP_US;
-        let is_distance_uncertain =
-            distance_us > 0 && health.sample_count < MIN_DISTANT_SAMPLE_COUNT;
-        let is_warming_up = health.min_warm_up_end.is_some();
+        let prediction = health.predict_response(now);
         let is_idle = health.last_answer.is_some_and(|answered| now - answered > PENALTY_DURATION);
-        if reachability != Reachability::Responsive
-            || (is_idle && (is_distance_uncertain || is_warming_up))
+        if prediction.reachability != Reachability::Responsive
+            || (is_idle && prediction.is_warming_up)
         {
             self.start_probe(&mut health);
         }
-        let cost_us = distance_us
-            + health.in_flight_count * ITEM_COST_US
-            + (2 * u64::from(is_warming_up) + u64::from(health.penalty_end > Some(now)))
-                * PENALTY_COST_US;
-        (reachability, cost_us + EnvironmentRng(&*self.environment).random_range(0..ITEM_COST_US))
+        prediction
     }
 
-    /// Returns the node's reachability, and probes it unless it has answered within `max_age`.
-    pub(crate) fn check_reachability(self: &Arc<Self>, max_age: Duration) -> Reachability {
+    /// Like [`Self::predict_response`], for the reachability alone.
+    pub(crate) fn get_reachability(self: &Arc<Self>) -> Reachability {
+        self.predict_response(Instant::now()).reachability
+    }
+
+    pub(crate) fn request_probe(self: &Arc<Self>) {
+        self.start_probe(&mut self.health.lock());
+    }
+
+    /// Returns the prediction for a node in use, and probes it unless it has answered within `max_age`.
+    pub(crate) fn check_response(self: &Arc<Self>, max_age: Duration) -> Prediction {
         let now = Instant::now();
         let mut health = self.health.lock();
+        let prediction = health.predict_response(now);
         let is_recent = health.last_answer.is_some_and(|answered| now - answered < max_age);
-        if !is_recent || health.get_open_connection().is_none() {
+        if !is_recent || prediction.is_outdated || health.get_open_connection().is_none() {
             self.start_probe(&mut health);
         }
-        health.get_reachability(now)
+        prediction
     }
 
-    /// Returns when [`Self::check_reachability`] would next probe the node or find it silent.
-    pub(crate) fn find_next_transition(&self, max_age: Duration) -> Option<Instant> {
-        let health = self.health.lock();
-        let silent_at = health.probed_at.map(|probed_at| probed_at + health.get_silence_timeout());
-        silent_at.or(health.last_answer.map(|answered| answered + max_age))
+    /// Like [`Self::check_response`], for the reachability alone.
+    pub(crate) fn check_reachability(self: &Arc<Self>, max_age: Duration) -> Reachability {
+        self.check_response(max_age).reachability
     }
 
     /// Returns whether the node has answered within `max_age` or answers a probe in time.
@@ -268,7 +296,7 @@ impl Endpoint {
     }
 
     pub(crate) fn count_in_flight(&self) -> u32 {
-        self.health.lock().in_flight_count as u32
+        self.health.lock().in_flight_count
     }
 
     pub(crate) fn apply_penalty(&self) {
@@ -409,7 +437,9 @@ impl Endpoint {
 
     fn start_probe(self: &Arc<Self>, health: &mut Health) {
         if health.probe.as_ref().is_none_or(JoinHandle::is_finished) {
-            health.probed_at.get_or_insert_with(Instant::now);
+            let now = Instant::now();
+            health.probed_at.get_or_insert(now);
+            health.response_time.record_request(now);
             let endpoint = self.clone();
             health.probe = Some(tokio::spawn(async move {
                 endpoint.run_probe().await;
@@ -464,8 +494,10 @@ impl Endpoint {
             && let Ok(response) = connection.send_request(HttpRequest::from_path("/livez")).await
         {
             let mut health = self.health.lock();
-            health.record_round_trip(started.elapsed());
-            health.record_response(&response, started.elapsed());
+            let sample = started.elapsed();
+            health.min_round_trip = Some(health.min_round_trip.unwrap_or(sample).min(sample));
+            health.record_round_trip(sample);
+            health.record_response(&response, sample);
             return Ok(());
         }
         self.open_connection().await?;
@@ -488,6 +520,7 @@ async fn close_dead_connection(connection: Arc<Connection>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::routing::Query;
     use crate::tests::{MockCluster, wait_until};
 
     #[tokio::test(start_paused = true)]
@@ -498,7 +531,7 @@ mod tests {
         let endpoint = client.shared.cluster.get_view().endpoints[&NodeId(1)].clone();
         let response = http::Response::builder().header(WARM_UP_HEADER, "1").body(Vec::new());
         endpoint.health.lock().record_response(&response.unwrap(), Duration::ZERO);
-        let is_avoided = || endpoint.compute_rank(Instant::now()).1 >= PENALTY_COST_US;
+        let is_avoided = || endpoint.predict_response(Instant::now()).is_warming_up;
         assert!(is_avoided());
         wait_until(async || !is_avoided()).await;
     }
@@ -535,12 +568,17 @@ mod tests {
         let cluster = MockCluster::start().await;
         let client = cluster.create_client();
         client.connect_all().await;
-        let endpoint = client.shared.cluster.get_view().endpoints[&NodeId(1)].clone();
-        let slow_round_trip = Some(Duration::from_secs(3600));
-        endpoint.health.lock().min_round_trip = slow_round_trip;
+        let (arguments, holders) = cluster.build_arguments(1, b"");
+        let (view, mut response_time) = (client.shared.cluster.get_view(), ResponseTime::default());
+        response_time.record_sample(Instant::now(), Duration::from_secs(3600));
+        let endpoint = &view.endpoints[&holders[0]];
+        endpoint.health.lock().response_time = response_time;
+        let query = Query { seed: Some(arguments.key_id.get_seed()), ..Query::default() };
         wait_until(async || {
-            endpoint.compute_rank(Instant::now());
-            endpoint.health.lock().min_round_trip < slow_round_trip
+            Arc::ptr_eq(
+                &client.select_route(&view, query, Instant::now()).unwrap().endpoint,
+                endpoint,
+            )
         })
         .await;
     }

@@ -206,7 +206,7 @@ impl PageRequest<'_> {
         expected_zones.extend(slow_zones.iter().skip(MAX_SLOW_NODE_COUNT).map(|(_, zone)| zone));
         candidates.sort_by_cached_key(|(endpoint, zone)| {
             let is_zone_slow = slow_zones.iter().any(|(_, slow_zone)| slow_zone == zone);
-            (endpoint.compute_rank(now).0, is_zone_slow, self.client.get_rng().next_u32())
+            (endpoint.get_reachability(), is_zone_slow, self.client.get_rng().next_u32())
         });
         for (endpoint, zone) in candidates {
             if count_placeable(expected_zones.iter().copied()) < THRESHOLD

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keymend_types::attempts::AttemptBudget;
+use keymend_types::decision::HedgeBudget;
+use keymend_types::delegation::DelegationBudget;
+use keymend_types::response_time::ResponseTime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -17,10 +19,9 @@ const LOG_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The recent traffic of a client.
 pub(crate) struct Pacing {
-    pub(crate) budget: AttemptBudget,
+    pub(crate) budget: DelegationBudget,
     refilled_at: Instant,
-    smoothed_latency: Duration,
-    latency_deviation: Duration,
+    attempt_duration: ResponseTime<Instant>,
     waiting_permits: Arc<Semaphore>,
     late_permits: Arc<Semaphore>,
     next_log_at: Instant,
@@ -29,10 +30,9 @@ pub(crate) struct Pacing {
 impl Pacing {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
-            budget: AttemptBudget::with_scale(BUDGET_SCALE),
+            budget: DelegationBudget::with_scale(BUDGET_SCALE),
             refilled_at: now,
-            smoothed_latency: Duration::ZERO,
-            latency_deviation: Duration::ZERO,
+            attempt_duration: ResponseTime::default(),
             waiting_permits: Arc::new(Semaphore::new(MAX_WAITING_COUNT)),
             late_permits: Arc::new(Semaphore::new(MAX_LATE_RETRY_COUNT)),
             next_log_at: now,
@@ -40,28 +40,15 @@ impl Pacing {
     }
 
     pub(crate) fn record_call(&mut self, now: Instant) {
-        self.budget.record_calls(1);
-        if now - self.refilled_at >= AttemptBudget::IDLE_CALL_INTERVAL {
+        self.budget.record_call();
+        if now - self.refilled_at >= HedgeBudget::IDLE_CALL_INTERVAL {
             self.budget.record_time(now - std::mem::replace(&mut self.refilled_at, now));
         }
     }
 
-    pub(crate) fn get_smoothed_latency(&self) -> Duration {
-        self.smoothed_latency
-    }
-
-    /// Returns the duration of a slower attempt that succeeds.
-    pub(crate) fn estimate_attempt_duration(&self) -> Duration {
-        self.smoothed_latency + self.latency_deviation
-    }
-
-    /// Returns how long a responsive node may take before a hedge.
-    ///
-    /// Between distant zones latencies vary so little that four deviations would hedge every request.
-    pub(crate) fn get_hedge_delay(&self, latency_target: Duration) -> Duration {
-        let min_delay =
-            (2 * self.smoothed_latency).clamp(latency_target / 3, latency_target * 11 / 20);
-        min_delay.max(self.smoothed_latency + 4 * self.latency_deviation)
+    /// Returns the usual duration of a successful attempt for a single request.
+    pub(crate) fn get_attempt_duration(&self) -> Duration {
+        self.attempt_duration.get_median()
     }
 
     /// Returns whether a request may be logged now, and if so assumes that it is.
@@ -73,11 +60,9 @@ impl Pacing {
         is_due
     }
 
-    /// Records the duration of a successful attempt, with the weights of RFC 6298.
-    pub(crate) fn record_latency(&mut self, latency: Duration) {
-        let deviation = latency.abs_diff(self.smoothed_latency);
-        self.latency_deviation = (3 * self.latency_deviation + deviation) / 4;
-        self.smoothed_latency = (7 * self.smoothed_latency + latency) / 8;
+    /// Records the `duration` of a successful attempt.
+    pub(crate) fn record_duration(&mut self, now: Instant, duration: Duration) {
+        self.attempt_duration.record_sample(now, duration);
     }
 
     /// S6: lets one more request wait for an overload to end, unless too many do.
@@ -104,18 +89,5 @@ mod tests {
         assert_eq!(permits.len(), MAX_WAITING_COUNT);
         permits.pop();
         assert!(pacing.acquire_waiting_permit().is_some());
-    }
-
-    #[test]
-    fn hedge_delay_follows_the_latency() {
-        let now = Instant::now();
-        let mut pacing = Pacing::new(now);
-        for (latency, expected_ms) in [(500, 500), (2, 100)] {
-            (0..200).for_each(|_| pacing.record_latency(Duration::from_millis(latency)));
-            assert_eq!(
-                pacing.get_hedge_delay(Duration::from_millis(300)).as_micros().div_ceil(1000),
-                expected_ms
-            );
-        }
     }
 }

@@ -63,8 +63,8 @@ pub use invariant::InvariantError;
 pub use keymend_types::{
     BootId, ChangeDigest, ClusterId, DealingId, ImportId, IncarnationDigest, KeyId, LayoutDigest,
     Namespace, NodeId, ParseError, RecordDigest, RecoverySetId, RequestId, Seed, StateDigest,
-    VERSION, Version, attempts, cluster, decision, encoding, redact_secrets, response_time,
-    verdict,
+    VERSION, Version, attempts, cluster, decision, delegation, encoding, redact_secrets,
+    response_time, verdict,
 };
 pub use limits::Limits;
 pub use link::LinkInfo;

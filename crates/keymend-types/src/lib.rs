@@ -7,6 +7,7 @@ pub mod api;
 pub mod attempts;
 pub mod cluster;
 pub mod decision;
+pub mod delegation;
 pub mod encoding;
 mod id;
 pub mod key;

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::fixture::*;
 use super::mock::{BodyEdit, MockCluster, Reply};
-use crate::dispatch::select_endpoint;
+use crate::routing::Query;
 use crate::{Payload, SignArguments, SignatureOutput, Tweak};
 
 const DIGEST: [u8; 32] = [9; 32];
@@ -129,7 +129,8 @@ async fn avoids_a_node_after_its_invalid_answer() {
     client.sign(arguments).await.unwrap();
     let view = client.shared.cluster.get_view();
     for _ in 0..200 {
-        let endpoint = select_endpoint(&view, seed, &[], &[], started).unwrap();
+        let query = Query { seed, ..Query::default() };
+        let endpoint = client.select_route(&view, query, started).unwrap().endpoint;
         assert_ne!(endpoint.node_id, cluster.get_log()[0].0);
     }
 }

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use keymend_sim_network::Link;
 use keymend_types::api::{MAX_MESSAGE_BYTES, Operation, RequestError, Response};
 
 use super::fixture::*;
-use super::mock::{MockCluster, Reply, wait_until};
+use super::mock::{MockCluster, Reply, get_address, wait_until};
 use crate::{Error, ErrorCode, SignatureOutput};
+use tokio::time::{Instant, sleep};
 
 pub(super) fn refuse(code: ErrorCode) -> Reply {
     Reply::Refuse(RequestError::new(code, "scripted"))
@@ -25,8 +27,9 @@ async fn spreads_a_hot_key_over_its_holders_only() {
     let client = cluster.create_client();
     let (arguments, holders) = cluster.build_arguments(1, b"hot");
     let view = client.shared.cluster.get_view();
-    let (seed, now) = (Some(arguments.key_id.get_seed()), tokio::time::Instant::now());
-    let select = |_| crate::dispatch::select_endpoint(&view, seed, &[], &[], now).unwrap().node_id;
+    let (seed, now) = (Some(arguments.key_id.get_seed()), Instant::now());
+    let query = crate::routing::Query { seed, ..Default::default() };
+    let select = |_| client.select_route(&view, query, now).unwrap().endpoint.node_id;
     assert_eq!((0..200).map(select).collect::<BTreeSet<_>>(), holders.into());
     assert_signs(&client.sign(arguments).await.unwrap(), b"hot");
 }
@@ -51,6 +54,33 @@ async fn hedges_around_paused_holders_and_returns_to_them() {
         cluster.get_log().iter().any(|(node_id, _)| *node_id == holders[0])
     })
     .await;
+}
+
+/// S5: the calls are sequential, so no in-flight count distinguishes the holders.
+#[tokio::test(start_paused = true)]
+async fn avoids_two_holders_only_while_they_are_slow() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    let (arguments, holders) = cluster.build_arguments(1, b"message");
+    let count_attempts = async |link| {
+        for holder in &holders[..2] {
+            cluster.network.set_link(get_address(*holder), link);
+        }
+        cluster.shared.log.lock().clear();
+        for _ in 0..200 {
+            let started = Instant::now();
+            client.sign(arguments.clone()).await.unwrap();
+            assert!(started.elapsed() < client.latency_target / 2, "{:?}", started.elapsed());
+            sleep(Duration::from_millis(20)).await;
+        }
+        cluster.get_log().iter().filter(|(node_id, _)| holders[..2].contains(node_id)).count()
+    };
+    assert!(count_attempts(Link::LOCAL).await > 40);
+    let attempt_count =
+        count_attempts(Link { delay: Duration::from_millis(75), ..Link::LOCAL }).await;
+    assert!(attempt_count <= 2, "{attempt_count}");
+    assert!(count_attempts(Link::LOCAL).await > 40);
 }
 
 /// S5: a node that answers probes but never the request.
@@ -146,6 +176,42 @@ async fn reports_an_overload_instead_of_waiting_for_the_timeout() {
     let error = cluster.create_client().sign(cluster.build_arguments(1, b"").0).await.unwrap_err();
     assert!(matches!(&error, Error::Refused(refusal) if refusal.code == ErrorCode::Overloaded));
     assert!(error.is_retryable());
+}
+
+/// S6: another node would forward to the same 3 holders.
+#[tokio::test(start_paused = true)]
+async fn retries_an_overloaded_key_only_at_its_holders() {
+    let mut cluster = MockCluster::start().await;
+    let (arguments, holders) = cluster.build_arguments(1, b"");
+    for holder in &holders[..2] {
+        cluster.stop_node(*holder).await;
+    }
+    cluster.set_script(|index, _, response| {
+        if index < 12 { refuse(ErrorCode::Overloaded) } else { Reply::Answer(response) }
+    });
+    let client = cluster.create_client();
+    client.connect_all().await;
+    client.sign(arguments).await.unwrap();
+    let node_ids = BTreeSet::from_iter(cluster.get_log().into_iter().map(|(node_id, _)| node_id));
+    assert_eq!(node_ids, holders[2..].iter().copied().collect());
+}
+
+/// S6
+#[tokio::test(start_paused = true)]
+async fn waits_for_retry_after_ms_up_to_a_limit() {
+    for (retry_after_ms, expected_ms) in [(0, 300..330), (450, 450..480), (60_000, 500..530)] {
+        let cluster = MockCluster::start().await;
+        cluster.set_script(move |index, _, response| {
+            let refusal = RequestError::new(ErrorCode::Overloaded, "scripted");
+            let refusal = refusal.with_retry_after(Duration::from_millis(retry_after_ms));
+            if index < 3 { Reply::Refuse(refusal) } else { Reply::Answer(response) }
+        });
+        let client = cluster.create_client();
+        assert_eq!(client.connect_all().await, []);
+        let started = Instant::now();
+        client.sign(cluster.build_arguments(1, b"").0).await.unwrap();
+        assert!(expected_ms.contains(&started.elapsed().as_millis()), "{:?}", started.elapsed());
+    }
 }
 
 /// S6

@@ -1,0 +1,127 @@
+//! Which node gets an attempt (S5).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keymend_crypto::HOLDER_COUNT;
+use keymend_types::decision::{CallTime, Plan, select_plan};
+use keymend_types::delegation::ROUND_TRIP_COUNT;
+use keymend_types::{NodeId, Seed};
+use rand::RngExt;
+use tokio::time::Instant;
+
+use crate::Client;
+use crate::cluster::View;
+use crate::endpoint::{Endpoint, Prediction, Reachability};
+
+/// Routing treats one item in flight like this much response time.
+const ITEM_LOAD: Duration = Duration::from_millis(1);
+/// What a further packet adds. It is less than [`RESPONSE_TIME_STEP`].
+const PACKET_LOAD: Duration = Duration::from_millis(8);
+/// Routing ignores differences in response time below this.
+pub(crate) const RESPONSE_TIME_STEP: Duration = Duration::from_millis(10);
+
+/// What limits the choice of a node.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Query<'a> {
+    /// Without it, any node serves the request.
+    pub(crate) seed: Option<Seed>,
+    /// The time since the call began.
+    pub(crate) age: Duration,
+    /// These are never selected.
+    pub(crate) tried: &'a [NodeId],
+    /// A packet is being built for each of these, so they are preferred at a similar load.
+    pub(crate) used_nodes: &'a [NodeId],
+    /// Whether only a responsive holder that has warmed up is of use.
+    pub(crate) needs_holder: bool,
+}
+
+/// A selected node.
+pub(crate) struct Route {
+    pub(crate) endpoint: Arc<Endpoint>,
+    /// The duration of an attempt there, if the node is as near to the signers as any other holder.
+    pub(crate) duration: Duration,
+}
+
+impl Client {
+    /// Returns the best responsive holder, from the newest layout if possible; otherwise any
+    /// responsive node, which forwards; otherwise a holder that may have returned.
+    pub(crate) fn select_route(&self, view: &View, query: Query, now: Instant) -> Option<Route> {
+        let usual_duration = self.shared.pacing.lock().get_attempt_duration();
+        let time = CallTime { age: query.age, latency_target: self.latency_target };
+        let mut unresponsive_holder = None;
+        for (placement, seed) in view.state.get_active_layouts().zip(query.seed.iter().cycle()) {
+            let holders = placement.select_holders(*seed).map(|node_id| {
+                let endpoint = view.endpoints.get(&node_id)?;
+                Some((endpoint, endpoint.predict_response(now), self.get_rng().random::<f32>()))
+            });
+            let holders = holders.iter().flatten();
+            // A holder that is warming up answers probes promptly, but forwards to the others.
+            let fastest = holders.clone().map(|(_, prediction, _)| {
+                let is_serving = prediction.reachability == Reachability::Responsive
+                    && !prediction.is_warming_up;
+                (!is_serving, prediction.response_time)
+            });
+            let (_, fastest) = fastest.min().unwrap_or_default();
+            let plans = holders.filter(|(endpoint, prediction, _)| {
+                let is_useless = query.needs_holder && prediction.is_warming_up;
+                !is_useless && !query.tried.contains(&endpoint.node_id)
+            });
+            let plans = plans.map(|(endpoint, prediction, random)| {
+                let excess = prediction.response_time.saturating_sub(fastest);
+                let mut plan = build_plan(prediction, usual_duration, excess);
+                // The random term spreads a hot key over its holders.
+                plan.load += ITEM_LOAD.mul_f32(*random)
+                    + PACKET_LOAD * (!query.used_nodes.contains(&endpoint.node_id)).into();
+                ((*endpoint, prediction, excess), plan)
+            });
+            for ((endpoint, prediction, excess), _) in plans.clone() {
+                // A node that gets no requests yields no samples.
+                if excess >= RESPONSE_TIME_STEP && prediction.is_outdated {
+                    endpoint.request_probe();
+                }
+            }
+            let Some(((endpoint, prediction, excess), _)) = select_plan(time, plans) else {
+                continue;
+            };
+            // The limit lets a request reach a silent node at last.
+            let duration = usual_duration + excess.min(self.latency_target);
+            let route = Route { endpoint: endpoint.clone(), duration };
+            let is_briefly_silent = prediction.reachability == Reachability::Silent
+                && prediction.response_time * ROUND_TRIP_COUNT < self.latency_target;
+            if prediction.reachability == Reachability::Responsive || is_briefly_silent {
+                return Some(route);
+            }
+            unresponsive_holder = unresponsive_holder.or(Some(route));
+        }
+        if query.needs_holder {
+            return None;
+        }
+        // The holders, and 2 other nodes in case only this client cannot reach the holders.
+        let may_forward = query.tried.len() < HOLDER_COUNT + 2;
+        (may_forward.then(|| self.select_any_route(view, query.tried)).flatten())
+            .or(unresponsive_holder)
+    }
+
+    /// Returns a random responsive node outside `tried`.
+    pub(crate) fn select_any_route(&self, view: &View, tried: &[NodeId]) -> Option<Route> {
+        let endpoint = view.shuffle_endpoints().into_iter().find(|endpoint| {
+            !tried.contains(&endpoint.node_id)
+                && endpoint.get_reachability() == Reachability::Responsive
+        })?;
+        Some(Route { endpoint, duration: self.shared.pacing.lock().get_attempt_duration() })
+    }
+}
+
+/// `excess` is the time by which the node answers later than the key's fastest holder.
+fn build_plan(prediction: &Prediction, usual_duration: Duration, excess: Duration) -> Plan {
+    let step_count = excess.div_duration_f32(RESPONSE_TIME_STEP) as u32;
+    Plan {
+        duration: match prediction.reachability {
+            Reachability::Unreachable => Duration::MAX,
+            _ => usual_duration + excess * ROUND_TRIP_COUNT,
+        },
+        cost: 2 * u32::from(prediction.is_warming_up) + u32::from(prediction.is_penalized),
+        load: RESPONSE_TIME_STEP * step_count + ITEM_LOAD * prediction.in_flight_count,
+    }
+}

@@ -1,0 +1,142 @@
+//! P4, S5: a zone with 2 holders of the hottest key fails under load, and returns.
+
+use std::time::Duration;
+
+use keymend_client::{Client, Key, NodeId, Scheme};
+use keymend_protocol::attempts::DEFAULT_LATENCY_TARGET;
+use keymend_sim::{Cluster, ClusterOptions, OutboundFaults, create_sign_arguments};
+use keymend_sim_network::Link;
+use tokio::time::{Instant, sleep};
+
+use crate::simulation::Simulation;
+use crate::{NODE_COUNT, ZONE};
+
+/// At this rate, 3 holders of the hottest key are overloaded if [`JOB_TIME`] is 1 ms.
+const CALL_INTERVAL: Duration = Duration::from_millis(1);
+const JOB_TIME: Duration = Duration::from_micros(600);
+const FAULT_START_INDEX: usize = 400;
+const FAULT_END_INDEX: usize = 1400;
+const CALL_COUNT: usize = 2000;
+
+/// Returns 12 keys. The first 4 are one ECDSA key with 2 holders in [`ZONE`].
+async fn create_keys(client: &Client) -> Vec<Key> {
+    let mut keys = Vec::new();
+    for (scheme, count) in [(Scheme::EcdsaSecp256k1, 4), (Scheme::Ed25519, 4)] {
+        let results = client.create_keys("default".parse().unwrap(), scheme, count).await;
+        keys.extend(results.into_iter().map(Result::unwrap));
+    }
+    let count_zone_holders =
+        |key: &Key| ZONE.iter().filter(|node_id| key.record.holders.contains(node_id)).count();
+    let hottest = keys[..4].iter().find(|key| count_zone_holders(key) == 2).unwrap().clone();
+    [vec![hottest; 4], keys].concat()
+}
+
+/// Signs in an open loop, and calls `set_fault` for each node of [`ZONE`] at the fault's start and end.
+/// The client is in another zone. Returns the latency of each call.
+fn measure_latencies(
+    seed: u64,
+    zone_round_trip: Duration,
+    set_fault: impl Fn(&Simulation, NodeId, Link, bool),
+) -> Vec<Duration> {
+    let options =
+        ClusterOptions { seed, node_count: NODE_COUNT, job_time: JOB_TIME, ..Default::default() };
+    let distant_link = Link { delay: zone_round_trip / 2, ..Link::LOCAL };
+    Simulation::run_test(Cluster::start(options), seed, async |simulation| {
+        for node_id in (1..=NODE_COUNT).map(NodeId) {
+            for peer in (1..=NODE_COUNT).map(NodeId).filter(|peer| peer.0 % 3 != node_id.0 % 3) {
+                simulation.get_cluster().set_link_delay(node_id, peer, distant_link.delay);
+            }
+            if node_id.0 % 3 != 0 {
+                simulation.set_client_link(node_id, distant_link);
+            }
+        }
+        let client = simulation.create_client();
+        let (keys, mut calls) = (create_keys(&client).await, Vec::new());
+        assert_eq!(client.connect_all().await, []);
+        sleep(Duration::from_secs(2)).await;
+        for (index, key) in keys.iter().cycle().take(CALL_COUNT).enumerate() {
+            if index == FAULT_START_INDEX || index == FAULT_END_INDEX {
+                let is_start = index == FAULT_START_INDEX;
+                ZONE.into_iter().for_each(|id| set_fault(simulation, id, distant_link, is_start));
+            }
+            let (client, arguments) =
+                (client.clone(), create_sign_arguments(key, [index as u8; 32]));
+            calls.push(tokio::spawn(async move {
+                let started_at = Instant::now();
+                client.sign(arguments).await.map_or(Duration::MAX, |_| started_at.elapsed())
+            }));
+            sleep(CALL_INTERVAL).await;
+        }
+        let mut latencies = Vec::new();
+        for call in calls {
+            latencies.push(call.await.unwrap());
+        }
+        latencies
+    })
+}
+
+/// Requires that the fault delays some call, and makes none late.
+fn check_latencies(set_fault: impl Fn(&Simulation, NodeId, Link, bool)) {
+    let mut late_calls = Vec::new();
+    for (seed, round_trip_ms) in [(0, 2), (1, 8)] {
+        let latencies = measure_latencies(seed, Duration::from_millis(round_trip_ms), &set_fault);
+        let maxima = Vec::from_iter(latencies.chunks(200).map(|part| *part.iter().max().unwrap()));
+        let late = (0..).zip(latencies).filter(|(_, latency)| *latency > DEFAULT_LATENCY_TARGET);
+        let late = Vec::from_iter(late);
+        println!("seed {seed}, {round_trip_ms} ms: {} late; maxima {maxima:.0?}", late.len());
+        assert!(maxima[2..].iter().any(|latency| *latency > maxima[0]), "the fault had no effect");
+        late_calls.extend(late.into_iter().take(10).map(|(index, latency)| (seed, index, latency)));
+    }
+    assert_eq!(late_calls, [], "(seed, call index, latency)");
+}
+
+#[test]
+fn no_call_is_late_beside_a_slow_zone() {
+    check_latencies(|simulation, node_id, link, is_start| {
+        let delay = Duration::from_millis(150) * is_start.into();
+        simulation.set_client_link(node_id, Link { delay: link.delay + delay / 2, ..link });
+        let faults = OutboundFaults { delay, ..OutboundFaults::default() };
+        simulation.get_cluster().set_outbound_faults(node_id, faults);
+    });
+}
+
+#[test]
+fn no_call_is_late_beside_a_cut_zone() {
+    check_latencies(|simulation, node_id, link, is_start| {
+        simulation.set_client_link(node_id, if is_start { Link::CUT } else { link });
+        match is_start {
+            true => simulation.get_cluster().partition_nodes(&ZONE),
+            false => simulation.get_cluster().heal_partitions(),
+        }
+    });
+}
+
+/// The zone answers every probe of the client.
+#[test]
+fn no_call_is_late_beside_a_zone_that_is_cut_from_its_peers_only() {
+    check_latencies(|simulation, _, _, is_start| match is_start {
+        true => simulation.get_cluster().partition_nodes(&ZONE),
+        false => simulation.get_cluster().heal_partitions(),
+    });
+}
+
+#[test]
+fn no_call_is_late_beside_a_zone_that_returns_blank() {
+    check_latencies(|simulation, node_id, link, is_start| {
+        simulation.set_client_link(node_id, if is_start { Link::CUT } else { link });
+        match is_start {
+            true => simulation.get_cluster().destroy_node(node_id),
+            false => simulation.get_cluster().replace_node(node_id),
+        }
+    });
+}
+
+#[test]
+fn no_call_is_late_beside_a_zone_that_loses_packets() {
+    check_latencies(|simulation, node_id, link, is_start| {
+        let loss_probability = if is_start { 0.03 } else { 0.0 };
+        simulation.set_client_link(node_id, Link { loss_probability, ..link });
+        let faults = OutboundFaults { loss_probability, ..OutboundFaults::default() };
+        simulation.get_cluster().set_outbound_faults(node_id, faults);
+    });
+}
