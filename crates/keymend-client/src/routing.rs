@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::HOLDER_COUNT;
+use keymend_types::cluster::has_quorum;
 use keymend_types::decision::{CallTime, Plan, select_plan};
 use keymend_types::delegation::ROUND_TRIP_COUNT;
 use keymend_types::{NodeId, Seed};
@@ -47,7 +48,7 @@ impl Client {
     /// Returns the best responsive holder, from the newest layout if possible; otherwise any
     /// responsive node, which forwards; otherwise a holder that may have returned.
     pub(crate) fn select_route(&self, view: &View, query: Query, now: Instant) -> Option<Route> {
-        let usual_duration = self.shared.pacing.lock().get_attempt_duration();
+        let usual_duration = self.shared.pacing.lock().predict_key_duration(now, query.seed);
         let time = CallTime { age: query.age, latency_target: self.latency_target };
         let mut unresponsive_holder = None;
         for (placement, seed) in view.state.get_active_layouts().zip(query.seed.iter().cycle()) {
@@ -101,6 +102,36 @@ impl Client {
         let may_forward = query.tried.len() < HOLDER_COUNT + 2;
         (may_forward.then(|| self.select_any_route(view, query.tried)).flatten())
             .or(unresponsive_holder)
+    }
+
+    /// Probes each holder of the key of `seed` that has not answered within `max_age`.
+    pub(crate) fn probe_holders(&self, seed: Seed, max_age: Duration) {
+        let view = self.shared.cluster.get_view();
+        let layouts = view.state.get_active_layouts();
+        for node_id in layouts.flat_map(|placement| placement.select_holders(seed)) {
+            view.endpoints.get(&node_id).map(|endpoint| endpoint.check_response(max_age));
+        }
+    }
+
+    /// Returns whether the key of `seed` has 3 holders outside `excluded` that show no fault.
+    /// Otherwise every coordinator needs one of `excluded` as a signer.
+    pub(crate) fn has_other_quorum(&self, seed: Seed, excluded: &[NodeId], now: Instant) -> bool {
+        let view = self.shared.cluster.get_view();
+        view.state.get_active_layouts().any(|placement| {
+            let holders = placement.select_holders(seed);
+            let predict =
+                |node_id: &NodeId| Some(view.endpoints.get(node_id)?.predict_response(now));
+            let fastest = holders.iter().filter_map(predict).map(|node| node.response_time).min();
+            let max_time = fastest.unwrap_or_default() + self.latency_target / ROUND_TRIP_COUNT;
+            has_quorum(&holders, |node_id| {
+                predict(node_id).filter(|_| !excluded.contains(node_id)).is_some_and(|node| {
+                    let is_avoided = node.is_warming_up || node.is_penalized;
+                    node.reachability == Reachability::Responsive
+                        && node.response_time < max_time
+                        && !is_avoided
+                })
+            })
+        })
     }
 
     /// Returns a random responsive node outside `tried`.

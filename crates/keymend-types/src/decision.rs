@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// A smaller delay of an attempt is jitter, however little slack its call has.
-const MIN_HEDGE_MARGIN: Duration = Duration::from_millis(20);
+pub(crate) const MIN_HEDGE_MARGIN: Duration = Duration::from_millis(20);
 
 /// One way to serve a call: a coordinator, or a signing method with its signers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

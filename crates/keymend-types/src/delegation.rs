@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::attempts::Cause;
-use crate::decision::{CallTime, Hedge, HedgeBudget, decide_hedge};
+use crate::decision::{CallTime, Hedge, HedgeBudget, MIN_HEDGE_MARGIN, decide_hedge};
 
 /// A coordinator's delay occurs in the caller's round trip, and in 2 round trips to the signers.
 pub const ROUND_TRIP_COUNT: u32 = 3;
@@ -27,8 +27,10 @@ pub fn decide_delegated_hedge(
     fallback_duration: Duration,
 ) -> (Hedge, Cause) {
     let OpenAttempts { response_delay, overdue, batch_factor } = attempts;
-    let margin = match decide_hedge(time, response_delay * ROUND_TRIP_COUNT, fallback_duration) {
-        Hedge::Wait(margin) => margin,
+    let jitter_margin = MIN_HEDGE_MARGIN.saturating_sub(response_delay);
+    let node_wait = match decide_hedge(time, response_delay * ROUND_TRIP_COUNT, fallback_duration) {
+        Hedge::Wait(margin) => jitter_margin.max(margin * 2 / (2 * ROUND_TRIP_COUNT + 1)),
+        _ if !jitter_margin.is_zero() => jitter_margin,
         hedge => return (hedge, Cause::Silence),
     };
     // A responsive coordinator replaces slow signers itself, so while the fallback can be on time,
@@ -36,9 +38,7 @@ pub fn decide_delegated_hedge(
     let time = CallTime { age: time.age / batch_factor, ..time };
     let divisor = if fallback_duration <= time.get_remaining() { 2 } else { 1 };
     let hedge = match decide_hedge(time, overdue / (divisor * batch_factor), fallback_duration) {
-        Hedge::Wait(wait) => {
-            Hedge::Wait((wait * batch_factor).min(margin * 2 / (2 * ROUND_TRIP_COUNT + 1)))
-        }
+        Hedge::Wait(wait) => Hedge::Wait(node_wait.min(wait * batch_factor)),
         hedge => hedge,
     };
     (hedge, Cause::Slowness)
@@ -93,6 +93,21 @@ impl DelegationBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// S6: under an overload, every call passes through its last milliseconds of slack.
+    #[test]
+    fn ignores_the_jitter_of_probes_without_slack() {
+        let [age, latency_target] = [290, 300].map(Duration::from_millis);
+        for (delay_ms, expected) in
+            [(19, Hedge::Wait(Duration::from_millis(1))), (20, Hedge::StartAll)]
+        {
+            let response_delay = Duration::from_millis(delay_ms);
+            let attempts =
+                OpenAttempts { response_delay, overdue: Duration::ZERO, batch_factor: 1 };
+            let time = CallTime { age, latency_target };
+            assert_eq!(decide_delegated_hedge(time, attempts, Duration::ZERO).0, expected);
+        }
+    }
 
     /// S5: each attempt usually takes 10 ms.
     #[test]

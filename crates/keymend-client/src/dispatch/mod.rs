@@ -115,7 +115,8 @@ impl Client {
         let mut next_check = started + CHECK_INTERVAL;
         while timer.is_hedged && next_check < deadline {
             sleep_until(next_check).await;
-            let (now, usual) = (Instant::now(), self.shared.pacing.lock().get_attempt_duration());
+            let (now, seed) = (Instant::now(), request.get_placement_seed());
+            let usual = self.shared.pacing.lock().predict_key_duration(now, seed);
             let (age, interval) = (now - started, timer.get_check_interval(now - started));
             let nodes = [endpoint.check_response(interval)];
             let (Hedge::Wait(wait), _) = timer.decide_hedge([age; 2], &nodes, [usual; 2]) else {
@@ -233,9 +234,15 @@ impl<'a> Dispatch<'a> {
     /// `nodes` describes the nodes of `in_flight`.
     fn hedge_attempts(&mut self, nodes: &[Prediction], now: Instant) -> Duration {
         let (age, elapsed) = (now - self.started, now - self.attempted_at);
-        let usual = self.client.shared.pacing.lock().get_attempt_duration();
+        let seed = self.request.get_placement_seed();
+        let usual = self.client.shared.pacing.lock().predict_key_duration(now, seed);
+        // A hedge may follow, and has no time to find a second faulty holder.
+        let is_overdue = elapsed > usual * self.timer.batch_factor + 2 * CHECK_INTERVAL;
+        if let Some(seed) = seed.filter(|_| is_overdue) {
+            self.client.probe_holders(seed, self.client.latency_target / 3);
+        }
         let route = self.select_route(now);
-        let fallback = route.as_ref().map_or(usual, |route| route.duration);
+        let fallback = route.as_ref().map_or(usual, |route| route.duration.max(usual));
         let (hedge, cause) = self.timer.decide_hedge([age, elapsed], nodes, [usual, fallback]);
         if let Hedge::Wait(wait) = hedge {
             return wait;
@@ -296,6 +303,12 @@ impl<'a> Dispatch<'a> {
         })
     }
 
+    fn has_other_quorum(&self, now: Instant) -> bool {
+        let open_nodes = Vec::from_iter(self.in_flight.iter().map(|open| open.node.0.node_id));
+        let seed = self.request.get_placement_seed();
+        seed.is_none_or(|seed| self.client.has_other_quorum(seed, &open_nodes, now))
+    }
+
     fn is_late(&self, now: Instant) -> bool {
         now - self.started >= self.client.latency_target
     }
@@ -321,8 +334,11 @@ impl<'a> Dispatch<'a> {
         self.last_error.take_if(is_final).map_or(Ok(()), Err)
     }
 
-    /// S6: returns false, and starts nothing, if the budget for `cause` is spent.
+    /// S6: returns false, and starts nothing, if the attempt would only add load or its budget is spent.
     fn start_attempt(&mut self, Route { endpoint, .. }: Route, cause: Cause, now: Instant) -> bool {
+        if cause == Cause::Slowness && !self.is_late(now) && !self.has_other_quorum(now) {
+            return false;
+        }
         if !self.client.shared.pacing.lock().budget.acquire_token(cause) {
             return false;
         }
@@ -419,7 +435,8 @@ impl<'a> Dispatch<'a> {
             Ok(response) => {
                 if self.timer.is_hedged {
                     let mut pacing = self.client.shared.pacing.lock();
-                    pacing.record_duration(now, (now - started) / self.timer.batch_factor);
+                    let duration = (now - started) / self.timer.batch_factor;
+                    pacing.record_duration(now, self.request.get_placement_seed(), duration);
                     upload.inspect(|upload| upload.record_success(self.request, now - started));
                     pacing.budget.refund_token(cause);
                 }
@@ -494,6 +511,7 @@ mod tests {
         let (arguments, holders) = cluster.build_arguments(1, b"message");
         let requests =
             client.sign_items(vec![client.build_item(Operation::Sign(arguments))]).unwrap();
+        assert_eq!(client.connect_all().await, []);
         let now = Instant::now();
         // After this time, a second hedge would miss the latency target.
         let hedge_at = now + client.latency_target - Duration::from_millis(10);
