@@ -236,6 +236,13 @@ impl Node {
 
     /// Returns the next output.
     pub fn poll_action(&mut self) -> Option<Action> {
+        let output = self.take_released_action()?;
+        self.signing.observe_output(&mut self.context, &output);
+        Some(output)
+    }
+
+    #[inline]
+    fn take_released_action(&mut self) -> Option<Action> {
         if let Some(output) = self.releases.pop_output() {
             return Some(output);
         }

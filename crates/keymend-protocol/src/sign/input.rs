@@ -9,6 +9,8 @@ use crate::schedule::{JobResult, Timer};
 pub(crate) enum SigningTimer {
     /// The request with this signing ID may need another attempt.
     Coordination(u64),
+    /// The coordinator of the five-holder session with this context needs the nonce point now.
+    DeferredPoint([u8; 32]),
     /// Updates of triple seeds may be due.
     Seeds,
     /// Queued requests may have expired.

@@ -16,7 +16,7 @@ pub(super) struct FiveHolderHistory {
     /// Each seed, with the machine of each member that it was sent to.
     pub(super) seeds: BTreeMap<[u8; 32], BTreeMap<NodeId, MachineId>>,
     /// The context of each nonce point, with its sender and its recipient.
-    contexts: BTreeSet<([u8; 32], NodeId, NodeId)>,
+    contexts: BTreeSet<([u8; 32], NodeId, NodeId, bool)>,
 }
 
 impl Checker {
@@ -43,12 +43,13 @@ impl Checker {
         let is_abort = matches!(message, FiveHolderMessage::Abort { .. });
         self.coverage.mark_if(RareState::FiveHolderAttemptAborted, is_abort);
         let context = match message {
+            FiveHolderMessage::Fragment { nonce: Some(nonce), .. } => nonce.context,
             FiveHolderMessage::Start(start) => start.nonce.context,
             FiveHolderMessage::Point { nonce, .. } => nonce.context,
             _ => return Ok(()),
         };
         require!(
-            history.contexts.insert((context, sender, recipient)),
+            history.contexts.insert((context, sender, recipient, is_fragment)),
             "S8",
             "node_id {sender} used a context twice"
         );

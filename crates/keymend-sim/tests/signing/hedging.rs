@@ -157,8 +157,9 @@ fn check_case(case: &Case, scheme: Scheme, ecdsa_mode: EcdsaMode, seed: u64) {
             case.paused_nodes.iter().for_each(|node_id| cluster.pause_node(*node_id));
         }
         let node_id = NodeId(1 + index % 3);
-        if !fixed_delay.is_zero() {
-            cluster.with_node(node_id, |node| node.record_audit_delay(fixed_delay));
+        // The frame hook stands for every node's volume, so every node measures its delay.
+        for holder in cluster.list_running_nodes().into_iter().filter(|_| !fixed_delay.is_zero()) {
+            cluster.with_node(holder, |node| node.record_audit_delay(fixed_delay));
         }
         handles.push(cluster.send_sign_request(node_id, &key));
         cluster.run_for(Duration::from_millis(2));

@@ -8,7 +8,7 @@ use super::{OWN_TRIPLE_COUNT, SigningRequest, TripleSeed, list_own_triples};
 use crate::{
     Curve, Error, HOLDER_COUNT, PointBytes, Quorum, ShareIndex, VerifiedShare,
     ecdsa::{Fragment, hash::reduce_bytes, signer::compute_points},
-    group::{Group, Scalar as _, dispatch},
+    group::{Backend, Group, Scalar as _, dispatch, library::Secp256k1},
 };
 
 /// `λ_i`: the Lagrange coefficients at 0 of the indexes 1 to 5, for a polynomial of degree 4.
@@ -22,6 +22,8 @@ pub struct NonceMessage {
     pub context: [u8; 32],
     /// The sender's nonce share times the generator, `R_i`.
     pub point: PointBytes,
+    /// A hint that saves the library back end a square root. A wrong one is ignored.
+    pub y_coordinate: Option<[u8; 32]>,
 }
 
 /// A failed round. No variant contains a secret, and no outcome depends on a key share.
@@ -119,8 +121,13 @@ impl AwaitingPoints {
             shares.denominator_zero += select_term(scalars[2], scalars[3]);
             shares.numerator_zero += select_term(scalars[4], scalars[5]);
         }
-        let [point] = compute_points([shares.nonce]);
-        let message = NonceMessage { context, point };
+        let (point, y_coordinate) = if Backend::select_current() == Backend::Library {
+            let (point, y_coordinate) = Secp256k1::encode_generator_multiple_with_y(&shares.nonce);
+            (point, Some(y_coordinate))
+        } else {
+            (compute_points([shares.nonce])[0], None)
+        };
+        let message = NonceMessage { context, point, y_coordinate };
         Self { index, message, digest: reduce_bytes(&request.digest), shares }
     }
 
@@ -136,15 +143,25 @@ impl AwaitingPoints {
         self,
         peer_messages: &[NonceMessage; HOLDER_COUNT - 1],
     ) -> Result<Fragment, RoundError> {
-        let mut points = [self.message.point; HOLDER_COUNT];
+        let mut messages = [&self.message; HOLDER_COUNT];
         let peers = ShareIndex::ALL.into_iter().filter(|peer| *peer != self.index);
         for (peer, message) in peers.zip(peer_messages) {
             if message.context != self.message.context {
                 return Err(RoundError::ContextMismatch(peer));
             }
-            points[peer.to_offset()] = message.point;
+            messages[peer.to_offset()] = message;
         }
-        let nonce_point = dispatch!(const Secp256k1, G => interpolate_nonce_point::<G>(&points))?;
+        let decode_with_hint = |message: &&NonceMessage| {
+            Secp256k1::decode_point_with_y(&message.point, message.y_coordinate.as_ref()?)
+        };
+        let nonce_point = match messages.iter().map(decode_with_hint).collect::<Option<Vec<_>>>() {
+            Some(points) => interpolate_nonce_point::<Secp256k1>(&points),
+            None => dispatch!(const Secp256k1, G => {
+                let points = G::decode_by_sender(&messages.map(|message| message.point), 1)
+                    .map_err(|offset| RoundError::InvalidPoint(ShareIndex::ALL[offset]))?;
+                interpolate_nonce_point::<G>(&points)
+            }),
+        }?;
         self.multiply_shares(nonce_point)
     }
 
@@ -168,12 +185,8 @@ impl AwaitingPoints {
     }
 }
 
-/// Checks that `encodings` are `R_1` to `R_5` of a polynomial of degree 2, and returns `R_0`.
-fn interpolate_nonce_point<G: Group>(
-    encodings: &[PointBytes; HOLDER_COUNT],
-) -> Result<PointBytes, RoundError> {
-    let points = G::decode_by_sender(encodings, 1)
-        .map_err(|offset| RoundError::InvalidPoint(ShareIndex::ALL[offset]))?;
+/// Checks that `points` are `R_1` to `R_5` of a polynomial of degree 2, and returns `R_0`.
+fn interpolate_nonce_point<G: Group>(points: &[G::Point]) -> Result<PointBytes, RoundError> {
     // Three consecutive values `a, b, c` of such a polynomial are followed by `a − 3b + 3c`.
     let extrapolate =
         |[a, b, c]: [usize; 3]| points[a] + G::multiply_small(points[c] + -points[b], 3);

@@ -87,6 +87,27 @@ impl Group for Secp256k1 {
     }
 }
 
+impl Secp256k1 {
+    /// Returns the encoding of `scalar·G` and its y-coordinate, in constant time.
+    pub(crate) fn encode_generator_multiple_with_y(scalar: &Scalar) -> (PointBytes, [u8; 32]) {
+        let multiply = |secret: &SecretKey| derive_public_key(secret).serialize_uncompressed();
+        let bytes = multiply_secret(scalar, [0; 65], multiply);
+        let mut encoding = *bytes.first_chunk().expect("an encoding is shorter");
+        encoding[0] = bytes[0] >> 1 | bytes[64] & 1;
+        (PointBytes(encoding), *bytes.last_chunk().expect("a coordinate is shorter"))
+    }
+
+    /// Decodes `encoding` without a square root. Returns `None` unless `y` is its y-coordinate.
+    pub(crate) fn decode_point_with_y(
+        encoding: &PointBytes,
+        y: &[u8; 32],
+    ) -> Option<ProjectivePoint> {
+        let [prefix, x @ ..] = encoding.0;
+        let point = AffinePoint::from_coordinates(&x.into(), y.into()).into_option()?;
+        (prefix == 2 | y[31] & 1).then(|| point.into())
+    }
+}
+
 fn encode_affine(point: &AffinePoint) -> PointBytes {
     PointBytes(point.to_bytes().into())
 }

@@ -43,7 +43,9 @@ impl Transcript {
             let mut incoming = messages.to_vec();
             let (name, message) =
                 (format!("{prefix}/round1/{own}"), incoming.remove(own.to_offset()));
-            compare_fields!(self, &name, &message, NonceMessage { context, point });
+            let NonceMessage { context, point, y_coordinate: _ } = message;
+            self.compare_value(&name, "context", &context);
+            self.compare_value(&name, "point", &point);
             let fragment = signer.compute_fragment(&incoming.try_into().unwrap()).unwrap();
             let name = format!("{prefix}/round2/{own}");
             compare_fields!(

@@ -158,6 +158,7 @@ impl Planner {
 
     pub(crate) fn handle_timer(&mut self, context: &mut Context, timer: SigningTimer) {
         match timer {
+            SigningTimer::DeferredPoint(key) => self.schemes.send_deferred_point(context, &key),
             SigningTimer::Seeds => self.schemes.handle_seed_timer(context),
             SigningTimer::Queue => self.expire_requests(context),
             SigningTimer::PairJobs => self.schemes.resume_pair_jobs(context),
@@ -337,6 +338,11 @@ impl Planner {
         entry: &KeyEntry,
     ) {
         self.schemes.retire_refreshed_seeds(context, previous, entry);
+    }
+
+    /// See [`Schemes::observe_output`].
+    pub(crate) fn observe_output(&mut self, context: &mut Context, output: &crate::Action) {
+        self.schemes.observe_output(context, output);
     }
 
     pub(crate) fn count_triple_seeds(&self) -> usize {

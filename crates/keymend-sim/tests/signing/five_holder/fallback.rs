@@ -225,7 +225,8 @@ fn single_late_point_moves_only_a_few_requests_to_the_fallback() {
     let mut fixture = create_fixture();
     let (coordinator, mut is_first) = (fixture.coordinator, true);
     fixture.intercept_five_holder_messages(move |_, recipient, message| {
-        let is_point = matches!(message, FiveHolderMessage::Point { .. });
+        let is_point =
+            matches!(message, FiveHolderMessage::Point { .. } | FiveHolderMessage::Fragment { .. });
         !is_point || recipient != coordinator || !std::mem::take(&mut is_first)
     });
     fixture.sign_at_intervals(200);

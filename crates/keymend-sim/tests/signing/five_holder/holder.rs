@@ -38,10 +38,9 @@ impl Fixture {
         }
         self.cluster.run_for(SHORT_WAIT);
         let messages = self.take_five_holder_messages().into_iter();
-        messages
-            .filter(|(_, recipient, _)| *recipient == self.coordinator)
-            .filter(|(.., message)| matches!(message, FiveHolderMessage::Point { .. }))
-            .count()
+        let points =
+            messages.filter(|(.., message)| matches!(message, FiveHolderMessage::Point { .. }));
+        points.map(|(sender, ..)| sender).collect::<std::collections::BTreeSet<_>>().len()
     }
 
     fn list_fragment_senders(&mut self) -> Vec<NodeId> {
@@ -213,4 +212,44 @@ fn sessions_of_one_coordinator_are_bounded_and_expire() {
     });
     assert_eq!(refusals.count(), 12);
     fixture.assert_no_open_session();
+}
+
+#[test]
+fn signature_takes_20_messages_on_short_links() {
+    let mut fixture = create_fixture();
+    fixture.take_messages();
+    fixture.sign_payload();
+    fixture.cluster.run_for(Duration::from_millis(100));
+    assert_eq!(fixture.take_five_holder_messages().len(), 20);
+}
+
+/// S5: the other holders get no fragment out, so only their points tell the coordinator who is silent.
+#[test]
+fn coordinator_gets_the_deferred_points_beside_a_silent_holder() {
+    let mut fixture = create_fixture();
+    fixture.cluster.pause_node(fixture.peers[0]);
+    fixture.take_messages();
+    fixture.start_requests(1);
+    fixture.cluster.run_for(Duration::from_millis(8));
+    let coordinator = fixture.coordinator;
+    let is_response = |(_, recipient, message): &(_, NodeId, _)| {
+        *recipient == coordinator
+            && matches!(message, SignMessage::FiveHolder(FiveHolderMessage::Point { .. }))
+    };
+    let messages = fixture.take_messages();
+    assert_eq!(messages.iter().filter(|envelope| is_response(envelope)).count(), 3);
+}
+
+/// S5: no holder expects the first slow sync, during which its fragment waits with its point.
+#[test]
+fn coordinator_gets_the_deferred_points_during_a_slow_sync() {
+    let mut fixture = create_fixture();
+    let timing =
+        keymend_sim::AuditTiming { sync_time: Duration::from_millis(50), ..Default::default() };
+    fixture.peers.iter().for_each(|peer| fixture.cluster.set_audit_timing(*peer, timing));
+    fixture.take_messages();
+    fixture.start_requests(1);
+    fixture.cluster.run_for(Duration::from_millis(8));
+    let responders = fixture.take_five_holder_messages().into_iter();
+    assert_eq!(responders.filter(|(_, recipient, _)| *recipient == fixture.coordinator).count(), 4);
 }

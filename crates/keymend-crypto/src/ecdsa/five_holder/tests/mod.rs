@@ -186,6 +186,24 @@ fn each_holder_refuses_a_wrong_message_of_each_peer() {
     });
 }
 
+#[test]
+fn wrong_or_missing_y_coordinate_changes_no_fragment() {
+    run_on_real_backends(|rng| {
+        let holders = Holders::create_random(rng);
+        let (messages, recipient) = (holders.list_messages(), ShareIndex::ALL[0]);
+        let expected = holders.run_holder(recipient, &messages).unwrap();
+        for y_coordinate in [None, Some([0; 32]), Some([0xff; 32]), messages[2].y_coordinate] {
+            let mut changed = messages;
+            changed[1].y_coordinate = y_coordinate;
+            assert_eq!(holders.run_holder(recipient, &changed).as_ref(), Ok(&expected));
+        }
+        for NonceMessage { point, y_coordinate, .. } in messages {
+            let decode = |y| crate::group::library::Secp256k1::decode_point_with_y(&point, &y);
+            assert!(y_coordinate.is_none_or(|y| decode(y).is_some()));
+        }
+    });
+}
+
 /// S4
 #[test]
 fn wrong_fragment_of_any_holder_yields_no_signature() {

@@ -177,12 +177,8 @@ impl Schemes {
         };
         let Some(session) = self.five_holder.find_job_session(handle) else { return };
         let nonce = session.signer.insert(signer).get_message();
-        for peer in session.peers {
-            context.send_message(
-                peer,
-                FiveHolderMessage::Point { session_id: handle.id, nonce: Box::new(nonce) },
-            );
-        }
+        let peers = session.peers;
+        self.broadcast_point(context, handle.id, &peers, nonce);
         self.start_round2_if_complete(context, handle.id);
     }
 
@@ -211,7 +207,11 @@ impl Schemes {
         {
             let handle = SessionHandle { id, serial: session.serial };
             self.start_signing_job(context, ROUND_COST, move || {
-                FiveHolderResult::Fragment(handle, signer.compute_fragment(&points))
+                FiveHolderResult::Fragment(
+                    handle,
+                    signer.get_message(),
+                    signer.compute_fragment(&points),
+                )
             });
         }
     }
@@ -220,6 +220,7 @@ impl Schemes {
         &mut self,
         context: &mut Context,
         handle: SessionHandle,
+        nonce: NonceMessage,
         result: Result<Fragment, RoundError>,
     ) {
         let state = &mut self.five_holder;
@@ -234,7 +235,9 @@ impl Schemes {
             return state.reject_request(context, handle, error);
         }
         state.remove_session(handle);
+        let nonce = state.deferred_points.contains_key(&nonce.context).then(|| Box::new(nonce));
         let SessionId { coordinator, attempt_id } = handle.id;
-        context.send_message(coordinator, FiveHolderMessage::Fragment { attempt_id, fragment });
+        context
+            .send_message(coordinator, FiveHolderMessage::Fragment { attempt_id, fragment, nonce });
     }
 }

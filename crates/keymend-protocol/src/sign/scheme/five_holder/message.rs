@@ -19,8 +19,8 @@ pub enum FiveHolderMessage {
     Start(Box<FiveHolderStart>),
     /// Round 1 of a holder other than the coordinator. It can overtake [`Self::Start`].
     Point { session_id: SessionId, nonce: Box<NonceMessage> },
-    /// Round 2, sent to the coordinator.
-    Fragment { attempt_id: AttemptId, fragment: Box<Fragment> },
+    /// Round 2, sent to the coordinator, with round 1 unless a [`Self::Point`] has carried that.
+    Fragment { attempt_id: AttemptId, fragment: Box<Fragment>, nonce: Option<Box<NonceMessage>> },
     /// The sender lacks a seed or a link, or one of its checks failed. Three holders can still sign.
     Abort { attempt_id: AttemptId },
     /// The sender's position in the recipient's updates. The reply is the recipient's own cursor.

@@ -4,6 +4,7 @@
 //! holders' nonce points, and their fragments.
 
 mod coordinator;
+mod deferral;
 mod holder;
 mod message;
 mod replay;
@@ -39,6 +40,7 @@ pub(super) struct FiveHolderState {
     sequence: u64,
     /// The sessions of the other coordinators, by coordinator.
     sessions: BTreeMap<NodeId, BTreeMap<AttemptId, Box<holder::Session>>>,
+    deferred_points: deferral::DeferredPoints,
     early_points: BTreeMap<NodeId, EarlyMessages<NonceMessage, 1024>>,
     /// The holder sets, each in ascending order, that use the fallback after a failure or a stall.
     /// The fallback costs several times as much, so a long suspension would overload a busy key.
@@ -51,7 +53,7 @@ pub(crate) enum FiveHolderResult {
     CoordinatorPoint(AttemptId, Result<AwaitingPoints, RoundError>),
     Aggregate(AttemptId, Holders, Box<Result<Aggregate, AggregateError>>),
     HolderPoint(holder::SessionHandle, Result<Result<AwaitingPoints, RoundError>, RequestError>),
-    Fragment(holder::SessionHandle, Result<Fragment, RoundError>),
+    Fragment(holder::SessionHandle, NonceMessage, Result<Fragment, RoundError>),
 }
 
 impl From<FiveHolderResult> for SigningResult {
@@ -79,7 +81,10 @@ impl Schemes {
             FiveHolderMessage::Point { session_id, nonce } => {
                 self.accept_point(context, sender, session_id, *nonce);
             }
-            FiveHolderMessage::Fragment { attempt_id, fragment } => {
+            FiveHolderMessage::Fragment { attempt_id, fragment, nonce } => {
+                if let Some(nonce) = nonce {
+                    self.accept_response(context, sender, attempt_id, *nonce);
+                }
                 self.accept_five_holder_fragment(context, sender, attempt_id, *fragment);
             }
             FiveHolderMessage::Abort { attempt_id } => {
@@ -115,8 +120,8 @@ impl Schemes {
             FiveHolderResult::HolderPoint(handle, result) => {
                 self.send_point(context, handle, result)
             }
-            FiveHolderResult::Fragment(handle, result) => {
-                self.release_five_holder_fragment(context, handle, result);
+            FiveHolderResult::Fragment(handle, nonce, result) => {
+                self.release_five_holder_fragment(context, handle, nonce, result);
             }
         }
     }

@@ -1,6 +1,6 @@
 //! What a node has received from each owner: the seeds of its own triples, and the IDs of all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,10 +26,12 @@ pub(in crate::sign) struct SeedTable {
 /// What one process of an owner has sent.
 struct Subscription {
     cursor: SeedCursor,
-    /// In ascending order. These are only hints: each holder computes the IDs of its own seeds.
-    seed_ids: Vec<(MemberPair, SeedId)>,
+    /// These are only hints: each holder computes the IDs of its own seeds.
+    ///
+    /// A lookup in these two maps misses the cache once or twice. No output depends on their order.
+    seed_ids: HashMap<MemberPair, SeedId>,
     /// The newest seed of each triple is first.
-    seeds: BTreeMap<MemberPair, Vec<HeldSeed>>,
+    seeds: HashMap<MemberPair, [Option<HeldSeed>; SEEDS_PER_TRIPLE]>,
     /// The newest seed of each triple that awaits a replacement. An entry outlasts its seed.
     retired: BTreeMap<MemberPair, SeedId>,
 }
@@ -48,8 +50,8 @@ impl SeedTable {
             let cursor = SeedCursor { subscription: self.subscription_count, generation: 0 };
             Subscription {
                 cursor,
-                seed_ids: Vec::new(),
-                seeds: BTreeMap::new(),
+                seed_ids: HashMap::new(),
+                seeds: HashMap::new(),
                 retired: BTreeMap::new(),
             }
         });
@@ -73,16 +75,17 @@ impl SeedTable {
         subscription.cursor.generation = update.generation;
         for delivered in update.seeds {
             subscription.retired.remove(&delivered.members);
-            let seeds = (subscription.seeds.entry(delivered.members))
-                .or_insert_with(|| Vec::with_capacity(SEEDS_PER_TRIPLE));
-            seeds.truncate(SEEDS_PER_TRIPLE - 1);
-            seeds.insert(
-                0,
-                HeldSeed { id: compute_seed_id(owner, &delivered), delivered, expires_at },
-            );
+            let seeds = subscription.seeds.entry(delivered.members).or_default();
+            let newest = HeldSeed { id: compute_seed_id(owner, &delivered), delivered, expires_at };
+            *seeds = [Some(newest), seeds[0].take().or(seeds[1].take())];
         }
-        if !update.seed_ids.is_empty() {
-            subscription.merge_seed_ids(update.seed_ids);
+        for (members, seed_id) in update.seed_ids {
+            subscription.seed_ids.remove(&members);
+            if let Some(seed_id) =
+                seed_id.filter(|_| subscription.seed_ids.len() < MAX_SEED_ID_COUNT)
+            {
+                subscription.seed_ids.insert(members, seed_id);
+            }
         }
     }
 
@@ -93,9 +96,12 @@ impl SeedTable {
         if let Some(subscription) = self.owners.get_mut(&owner)
             && let Some(seeds) = subscription.seeds.get_mut(&members)
         {
-            subscription.retired.extend(seeds.first().map(|newest| (members, newest.id)));
+            subscription
+                .retired
+                .extend(seeds.iter().flatten().next().map(|newest| (members, newest.id)));
             seeds
                 .iter_mut()
+                .flatten()
                 .for_each(|held| held.expires_at = held.expires_at.min(now + RETIREMENT_DELAY));
         }
     }
@@ -109,8 +115,7 @@ impl SeedTable {
     /// Returns the ID that the owner of `triple` has announced.
     pub(in crate::sign) fn find_seed_id(&self, triple: [NodeId; 3]) -> Option<SeedId> {
         let (Subscription { seed_ids, .. }, members) = self.find_subscription(triple)?;
-        let offset = seed_ids.binary_search_by_key(&members, |(members, _)| *members).ok()?;
-        Some(seed_ids[offset].1)
+        seed_ids.get(&members).copied()
     }
 
     /// Returns the seed of `triple` that had the ID `seed_id` for the processes that its owner named.
@@ -120,7 +125,8 @@ impl SeedTable {
         seed_id: SeedId,
     ) -> Option<&Arc<TripleSeed>> {
         let (subscription, members) = self.find_subscription(triple)?;
-        let held = subscription.seeds.get(&members)?.iter().find(|held| held.id == seed_id)?;
+        let held =
+            subscription.seeds.get(&members)?.iter().flatten().find(|held| held.id == seed_id)?;
         Some(&held.delivered.seed)
     }
 
@@ -153,27 +159,15 @@ impl SeedTable {
     }
 
     pub(in crate::sign) fn count_seeds(&self) -> usize {
-        self.owners.values().flat_map(|owner| owner.seeds.values()).map(Vec::len).sum()
+        self.owners.values().flat_map(|owner| owner.seeds.values()).flatten().flatten().count()
     }
 
     fn retain_seeds(&mut self, is_retained: impl Fn(&HeldSeed) -> bool) {
         for subscription in self.owners.values_mut() {
             subscription.seeds.retain(|_, seeds| {
-                seeds.retain(&is_retained);
-                !seeds.is_empty()
+                seeds.iter_mut().for_each(|seed| drop(seed.take_if(|held| !is_retained(held))));
+                seeds.iter().any(Option::is_some)
             });
         }
-    }
-}
-
-impl Subscription {
-    fn merge_seed_ids(&mut self, mut entries: Vec<(MemberPair, Option<SeedId>)>) {
-        // The sort is stable, so a new entry precedes the one that it replaces.
-        entries.extend(self.seed_ids.iter().map(|(members, id)| (*members, Some(*id))));
-        entries.sort_by_key(|(members, _)| *members);
-        entries.dedup_by_key(|(members, _)| *members);
-        let announced = entries.into_iter().filter_map(|(members, id)| Some((members, id?)));
-        self.seed_ids = announced.take(MAX_SEED_ID_COUNT).collect();
-        self.seed_ids.shrink_to_fit();
     }
 }
