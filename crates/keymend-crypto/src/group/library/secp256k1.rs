@@ -6,15 +6,20 @@
 use k256::{
     AffinePoint, ProjectivePoint, Scalar,
     elliptic_curve::{
-        BatchNormalize, group::GroupEncoding, ops::LinearCombination, point::AffineCoordinates,
-        sec1::ToSec1Point,
+        BatchNormalize, PrimeField, group::GroupEncoding, ops::LinearCombination,
+        point::AffineCoordinates, sec1::ToSec1Point,
     },
 };
-use secp256k1::{PublicKey, SecretKey, ecdh::shared_secret_point, ffi};
+use secp256k1::{
+    Message, PublicKey, SecretKey,
+    ecdh::shared_secret_point,
+    ecdsa::{RecoverableSignature, RecoveryId},
+    ffi,
+};
 use subtle::ConditionallySelectable;
 use zeroize::Zeroizing;
 
-use crate::{Error, PointBytes, Result, group::Group};
+use crate::{Error, PointBytes, Result, group::Group, signature::join_halves};
 
 /// The curve secp256k1.
 pub(crate) struct Secp256k1;
@@ -83,7 +88,13 @@ impl Group for Secp256k1 {
         scalar: &Scalar,
         point: &ProjectivePoint,
     ) -> ProjectivePoint {
-        Self::multiply_generator(generator_scalar) + Self::combine_vartime(&[(*scalar, *point)])
+        combine_by_recovery(generator_scalar, scalar, point).map_or_else(
+            || {
+                Self::multiply_generator(generator_scalar)
+                    + Self::combine_vartime(&[(*scalar, *point)])
+            },
+            import_point,
+        )
     }
 }
 
@@ -133,6 +144,24 @@ fn multiply_vartime(scalar: &Scalar, point: &ProjectivePoint) -> Option<PublicKe
     let [point] = ProjectivePoint::batch_normalize_vartime(&[*point]);
     let factor = secp256k1::Scalar::from_be_bytes(scalar.to_bytes().into());
     export_point(&point)?.mul_tweak(&factor.expect("a scalar is less than the group order")).ok()
+}
+
+/// Returns `generator_scalar·G + scalar·point` with shared doublings, in variable time.
+///
+/// libsecp256k1 exports that only as the recovery of an ECDSA key, which is `(s·R - m·G) / r` for the
+/// point `R` whose `x` is `r`. The result is `None` if the sum or the second term is the identity, or
+/// `x` is not a nonzero scalar.
+fn combine_by_recovery(
+    generator_scalar: &Scalar,
+    scalar: &Scalar,
+    point: &ProjectivePoint,
+) -> Option<PublicKey> {
+    let [point] = ProjectivePoint::batch_normalize_vartime(&[*point]);
+    let r = Scalar::from_repr(point.x()).into_option()?;
+    let signature = join_halves(&r.to_bytes().into(), &(r * scalar).to_bytes().into());
+    let recovery_id = if point.y_is_odd().into() { RecoveryId::One } else { RecoveryId::Zero };
+    let digest = Message::from_digest((-r * generator_scalar).to_bytes().into());
+    RecoverableSignature::from_compact(&signature, recovery_id).ok()?.recover_ecdsa(digest).ok()
 }
 
 /// Returns `multiply(scalar)`, or `identity` if `scalar` is zero, without a branch on `scalar`.
