@@ -1,5 +1,7 @@
 //! Runs a node as a whole process: limits, logs and signals.
 
+#[cfg(target_os = "linux")]
+mod huge_pages;
 mod limits;
 mod log_queue;
 mod signals;
@@ -53,6 +55,8 @@ fn serve_node(config: &Config) -> Result<(), NodeError> {
     if let exposure @ SwapProtection::Exposed = protect_from_swap() {
         tracing::warn!("{exposure}");
     }
+    #[cfg(target_os = "linux")]
+    huge_pages::request_huge_code_pages();
     #[cfg(feature = "plaintext-tap")]
     crate::tap::open_tap(config.node_id)?;
 
