@@ -1,0 +1,76 @@
+# The CPU time of a signature outside the audit log
+
+## Problem
+
+The target for `brief` is half the CPU time of 35302c95. The bound is about 800 µs with IFMA: bare TCP messages with their wake-ups, the cryptography, and three ring writes.
+
+## Profile
+
+12 nodes signed 1,000/s of the custody mix on 8 cores of an Ice Lake virtual machine, with their data on tmpfs. They took 3,180 µs per signature, of which the audit threads had 21%.
+The table divides the event loop's 2,480 µs, from call graphs of 29,500 samples.
+
+| Part | Share |
+|---|---|
+| Signing jobs, mostly curve arithmetic | 24%; 34% with `arithmetic = "library"` |
+| Sends and receives in the kernel, with the peer's wake-up | 15% |
+| `epoll_wait`, the context switch and Tokio's driver | 13% |
+| HTTP/2, routing, JSON and the first check of the client | 12% |
+| The protocol's handlers | 12% |
+| TLS and the framing of peers | 8% |
+| The allocator, outside the rows above | 7% |
+| Waking the audit thread | 3% |
+| The rest of the driver | 6% |
+
+Outside the kernel, the allocator and the curve kernels, no function has 0.7%. Code runs cold: each message wakes a process on some idle core, for about 100 µs.
+So the options that act on all code at once were tried first.
+
+## Options
+
+Three clusters of 7 nodes at 400/s ran **at the same time** on the same 8 cores, 3 times. Other programs loaded the host, so compare only within a series.
+The figures are µs per signature, each row in ascending order.
+
+| Series | Variant | CPU | Kept |
+|---|---|---|---|
+| 1 | Thin LTO | 3,020; 3,101; 3,269 | |
+| 1 | Huge pages for the heap | 2,959; 3,165; 3,210 | No: within the noise, and 30 MB more |
+| 1 | A longer thread cache in glibc's allocator | 3,012; 3,053; 3,152 | No: within the noise |
+| 2 | Thin LTO | 3,332; 3,366; 3,477 | |
+| 2 | A private copy of the code in huge pages | 3,673; 3,681; 3,762 | No: 9% **worse** |
+| 2 | That, and mimalloc | 3,607; 3,610; 3,757 | No: 1% for 20 MB |
+| 3 | Thin LTO | 2,969; 3,078; 3,452 | |
+| 3 | Fat LTO, one codegen unit | 2,761; 2,796; 3,139 | As `--profile production` |
+| 3 | That, and the file's own pages collapsed into huge ones | 2,593; 2,654; 3,185 | Yes |
+
+In two runs of series 3, the host stalled all variants, and requests were late. The undisturbed run had 2,969, 2,796 and 2,593.
+
+**Huge pages must stay shared.** We expected a private copy to bound the gain. It lost, probably because the nodes of one machine then no longer share the code in the caches.
+The executable is therefore linked with segments aligned to 2 MiB, and a node asks the kernel to collapse the page cache's own pages. A kernel or file system that cannot do that
+refuses, which has no other effect. The alignment costs 9 bits of the randomization of the executable's address, and the resident size includes up to 30 MB of shared code.
+
+**Fat LTO is a profile of its own.** Its link took 12 minutes on one core, which CI and every `cargo install` would pay. `panic = "abort"` was left out, because the conversion of a damaged
+redb catalog catches panics.
+
+**One multiplication for `a·G + b·P` on secp256k1 without IFMA.** libsecp256k1 exports it only as the recovery of an ECDSA key, whose equation can be solved for any `a`, `b` and `P`.
+Both variants of the `schnorr` benchmark ran at the same time on one core, 3 times; these are the fastest calls, in µs:
+
+| BIP-340 | Two multiplications | Recovery |
+|---|---|---|
+| Combine a creation | 406; 386; 372 | 344; 331; 321 |
+| Verify from bytes | 65; 65; 61 | 55; 51; 50 |
+| Aggregate and verify | 57; 56; 52 | 58; 48; 46 |
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| BIP-340 signers receive only the sums of the nonces, as in BIP 445 | It saves 8 decompressions, about 4% of that scheme, and changes the protocol's messages and checks |
+| A faster comb for Ed25519 without IFMA | Client checks are 8% of the loop, and endorsements 15% of a creation. `curve25519-dalek` exports no addition of a precomputed affine point, and that back end must use only library arithmetic |
+| A record layer of our own instead of rustls's buffers | About 4% by the profile, for our own code in TLS |
+| Pinning each node to a core | It helps only where nodes share a machine |
+| Fewer heartbeats | See below |
+
+## Idle nodes
+
+48 idle nodes used 6.5 ms of CPU per second each, or 138 µs per heartbeat. Sends, receives and wake-ups are 43% of that, the frames 25%, and the tick's own work 10%.
+The cost is one packet and one wake-up per link and second, and failure detection needs those packets. Ticks that are aligned within a cell would let the 47 heartbeats share a few wake-ups,
+but would also make all nodes of one machine busy at once. A longer sleep of an idle loop would delay its first request. Neither was tried, so **the idle cost is unchanged**.
