@@ -62,7 +62,7 @@ These results are from the simulator.
 | Round 2 travels with the fragment | 12 packets instead of 14. The coordinator then cannot tell which signer has stopped, so it applies only below a round trip of 10 ms |
 | The coordinator's round 3 and its aggregation share a job | 4.75 jobs per signature with refills, instead of 5.75. Without it, two overload tests failed |
 
-Not built: revealing the gadget seed before round 1 would shrink a sender's half from 7.3 KB to 128 bytes, but needs another message.
+Revealing the gadget seed before round 1 seemed to need another message; see [below](#a-surplus-of-seconds).
 
 A model review found that round 1 messages which precede their proposal kept their halves across a suspension. They are now erased with the pool.
 
@@ -110,3 +110,32 @@ Earlier profiles had used 5 nodes, which have 6 seeds. What remains is flat, wit
 Against ae862cc, 3 alternating runs of 8a05183 on Zen 3 took 4,926, 4,538 and 4,391 µs instead of 4,893, 5,164 and 4,791 with three holders. With five, they
 took 2,926, 2,721 and 2,624 instead of 2,920, 3,111 and 3,063. A series against 04cd142 still gave 1.19 and 0.50, so both targets are missed. The same commit took 5,020 to
 5,220 µs with three holders in that series, so the gain is no larger than the variation between machines.
+
+## A surplus of seconds
+
+A reserve of 250 ms put every refill on the path of the next requests, and a returning zone's repair competed with them. One missing sender half also cleared its
+receiver's pool, whose refills evicted more halves.
+
+| Change | Result in the simulator |
+|---|---|
+| The gadget seed travels with the next refill request | A sender's half shrinks from 7.3 KB to 128 bytes without a further message, so open attempts evict nothing |
+| A sender reports the range of halves that it lacks | One replayed round 1 no longer empties the pool; after the eviction of 30 halves, at most 2 attempts are refused |
+| A surplus at background priority, paid by credit | After 1,700 signatures by three holders, 800 to 1,000 more need no refill. Before, 98 did after 1,500 |
+| No refill of the surplus while a peer recovers | 400 signatures caused no refill instead of 300 |
+| The surplus also on saturated links | 3 of 150 items of a batch failed at 14 Mbit/s. It now needs fast refills |
+
+A pool of 10 s for all 20 ordered pairs of 5 holders costs 200 VOLEs per request per second of load. At 2,400 ECDSA requests/s that is 480,000 VOLEs, so filling it within
+a minute would add 3.3 VOLEs to each signature, over half of what three holders use. A healthy cluster therefore spends a tenth of a VOLE per signature, and
+the share of requests that test the three-holder protocol fell from 1 in 100 to 1 in 1,000 to pay for it. **So a fault in the first minutes of a load meets little more than the reserve,**
+and a renewed setup starts again with the reserve. Keeping the old setup's surplus until the new one is full was not built.
+
+A surplus's jobs have a low priority, and they held the lock of their setup, which round 2 and urgent refills needed too. Now only check 1 is serialized.
+
+## Fewer messages with five holders
+
+A holder's point for the coordinator travels with its fragment. On 12 nodes, a signature took 20.2 TCP segments instead of 24.0.
+
+| Attempt | Result |
+|---|---|
+| The timer that sends the point alone ends when the fragment is computed | An unexpectedly slow audit sync would make its holder look silent. It now ends when the fragment leaves the node |
+| Every fragment repeats the point | A corrupt holder that withholds its points then looks responsive, and the fallback took 330 ms at a delay of 30 ms. The point is now repeated only if it was deferred. A holder that sends its point to the coordinator alone has always had that effect |

@@ -3,7 +3,7 @@
 use std::{
     fmt,
     sync::{
-        Mutex, PoisonError,
+        Arc, Mutex, PoisonError,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
@@ -32,11 +32,12 @@ pub struct PairSetup {
     kind: VoleKind,
     /// The number of the next VOLE in which this node is the sender.
     next_vole_number: AtomicU64,
-    /// `None` once the setup is destroyed.
-    seeds: Mutex<Option<ExtensionSeeds>>,
-    /// It has its own lock, so that no round waits for a refill on a thread of low priority.
-    zero_seed: Mutex<Option<SecretBuffer<[u8; 32]>>>,
-    /// Lets [`Self::is_destroyed`] answer while another thread holds the lock.
+    /// `None` once the setup is destroyed. No computation holds this lock, so that no round waits for a
+    /// refill on a thread of low priority.
+    secrets: Mutex<Option<Arc<PairSecrets>>>,
+    /// S3: serializes check 1.
+    check_lock: Mutex<()>,
+    /// Lets [`Self::is_destroyed`] answer without a lock.
     is_destroyed: AtomicBool,
 }
 
@@ -70,8 +71,8 @@ impl PairSetup {
             id,
             kind: secrets.seeds.get_kind(),
             next_vole_number: AtomicU64::new(0),
-            seeds: Mutex::new(Some(secrets.seeds)),
-            zero_seed: Mutex::new(Some(secrets.zero_seed)),
+            secrets: Mutex::new(Some(Arc::new(secrets))),
+            check_lock: Mutex::new(()),
             is_destroyed: AtomicBool::new(false),
         }
     }
@@ -91,11 +92,10 @@ impl PairSetup {
         self.is_destroyed.load(Ordering::SeqCst)
     }
 
-    /// Erases the secrets. Every later step that uses this setup fails, in running attempts too.
+    /// Erases the secrets, once the running computations end. Every later step that uses this setup fails, in running attempts too.
     pub fn destroy(&self) {
         self.is_destroyed.store(true, Ordering::SeqCst);
-        *self.seeds.lock().unwrap_or_else(PoisonError::into_inner) = None;
-        *self.zero_seed.lock().unwrap_or_else(PoisonError::into_inner) = None;
+        *self.secrets.lock().unwrap_or_else(PoisonError::into_inner) = None;
     }
 
     /// Starts an extension as the receiver. Returns `None` if the setup is destroyed.
@@ -103,7 +103,7 @@ impl PairSetup {
         &self,
         rng: &mut impl CryptoRng,
     ) -> Option<(ReceiverOutput, Bytes)> {
-        self.use_secret(&self.seeds, |seeds| match seeds {
+        Some(match &self.find_secrets()?.seeds {
             ExtensionSeeds::Binary(_, seeds) => seeds.create_request(&self.id.0, rng),
             ExtensionSeeds::Base16(_, leaves) => leaves.create_request(&self.id.0, rng),
         })
@@ -112,17 +112,16 @@ impl PairSetup {
     /// Runs check 1 as the extension sender. Returns `None` if the setup is destroyed.
     pub(super) fn accept_request(&self, request: &[u8]) -> Option<Result<SenderOutput, Rejection>> {
         // S3: each outcome of check 1 can reveal bits of Δ. The lock covers the check and the
-        // destruction, so no request is examined after the first failure.
-        self.use_secret(&self.seeds, |seeds| {
-            let result = match seeds {
-                ExtensionSeeds::Binary(seeds, _) => seeds.accept_request(&self.id.0, request),
-                ExtensionSeeds::Base16(leaves, _) => leaves.accept_request(&self.id.0, request),
-            };
-            if matches!(result, Err(Rejection::Inconsistent)) {
-                self.is_destroyed.store(true, Ordering::SeqCst);
-            }
-            result
-        })
+        // destruction, so no request is examined after the first failure, or after a panic.
+        let _guard = self.check_lock.lock().inspect_err(|_| self.destroy()).ok()?;
+        let result = match &self.find_secrets()?.seeds {
+            ExtensionSeeds::Binary(seeds, _) => seeds.accept_request(&self.id.0, request),
+            ExtensionSeeds::Base16(leaves, _) => leaves.accept_request(&self.id.0, request),
+        };
+        if matches!(result, Err(Rejection::Inconsistent)) {
+            self.destroy();
+        }
+        Some(result)
     }
 
     pub(super) fn allocate_vole_number(&self) -> u64 {
@@ -131,26 +130,11 @@ impl PairSetup {
 
     /// Returns the pair's term of the zero sharing, or `None` if the setup is destroyed.
     pub(super) fn derive_zero_term(&self, session: &Digest) -> Option<Scalar> {
-        self.use_secret(&self.zero_seed, |seed| hash_to_scalar("zero", &[&***seed, session]))
+        Some(hash_to_scalar("zero", &[&**self.find_secrets()?.zero_seed, session]))
     }
 
-    /// Runs `operation` under the lock of `secret`, and erases the secrets if it marks the setup
-    /// destroyed. A poisoned lock counts as a destroyed setup.
-    fn use_secret<S, T>(
-        &self,
-        secret: &Mutex<Option<S>>,
-        operation: impl FnOnce(&S) -> T,
-    ) -> Option<T> {
-        let Ok(guard) = secret.lock() else {
-            self.is_destroyed.store(true, Ordering::SeqCst);
-            return None;
-        };
-        let output = guard.as_ref().filter(|_| !self.is_destroyed()).map(operation);
-        drop(guard);
-        if self.is_destroyed() {
-            self.destroy();
-        }
-        output
+    fn find_secrets(&self) -> Option<Arc<PairSecrets>> {
+        self.secrets.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 }
 
@@ -192,8 +176,18 @@ mod tests {
         let (_, request) =
             setup.create_request(&mut rand_chacha::ChaCha20Rng::seed_from_u64(1)).unwrap();
         assert!(matches!(setup.accept_request(&request), Some(Err(Rejection::Inconsistent))));
-        assert!(setup.is_destroyed() && setup.seeds.lock().unwrap().is_none());
-        assert!(setup.zero_seed.lock().unwrap().is_none());
+        assert!(setup.is_destroyed() && setup.find_secrets().is_none());
         assert!(setup.accept_request(&request).is_none());
+    }
+
+    /// R9: the thread that runs check 1 can have a low priority, and wait for a core.
+    #[test]
+    fn running_check_1_blocks_no_other_use_of_the_setup() {
+        let rng = &mut rand_chacha::ChaCha20Rng::seed_from_u64(1);
+        let [setup, _] = crate::ecdsa::test_support::DealtPair::new(VoleKind::Base16, rng).0;
+        let _guard = setup.check_lock.lock().unwrap();
+        assert!(setup.create_request(rng).is_some() && setup.derive_zero_term(&[0; 32]).is_some());
+        setup.destroy();
+        assert!(setup.create_request(rng).is_none());
     }
 }
