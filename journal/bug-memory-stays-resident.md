@@ -19,4 +19,8 @@ A second attempt unlocked, trimmed and locked again in a thread, on hosts withou
 The last two pass, but the first of them maps every VOLE, and in the second a preempted background thread can hold the event loop's heap lock. Neither cost was measured.
 None was adopted, since the retained memory is bounded and reused. Another allocator was not tried. **The bug is open.**
 
+A third attempt trimmed only when `mallinfo2` showed unused resident pages, and left 4.0 and 4.2 MiB, or 5.7 to 11 MiB with lower thresholds on a busy machine. It was not adopted either: it misses the bound,
+and `munlockall` and `mlockall` walk every page, whose pause on a node with a million shares is unknown. A probable part of the rest is the top of the other threads' heaps. glibc shrinks
+those itself with `MADV_DONTNEED`, which fails while the pages are locked, and `malloc_trim` no longer sees them.
+
 **Test.** `process::known_issues::resident_memory_falls_after_an_overload`.

@@ -100,3 +100,35 @@ Such a page now raises the width.
 
 The gain has a cost. With the client on the nodes' machine, the p99 of 2,000 signatures/s beside a listing was 60 and 72 ms, against 9.4 and 9.8 ms with
 sequential pages. The client's share of that and the nodes' were not separated. A window that follows the nodes' load should be tried next.
+
+## Batches and binary pages
+
+The client's 5 signature checks per key, and 3 copies of JSON, were most of its time. Both changes were timed only together.
+
+| Change | Notes |
+|---|---|
+| One batch verification per page | Its terms are one per signature with 128 bits, and one per holder |
+| Pages in postcard, on request | No hex, no field names, and no `xpub` to encode |
+
+`benchmarks/list-keys` with 48 nodes and 120,000 keys, all on one 32-core EPYC without IFMA:
+
+| Version | Keys per second | Client CPU per key | Nodes' CPU per key |
+|---|---|---|---|
+| Before: one run, since the other two hit the time limit first | 61,000 | 218 µs | 212 µs |
+| After: 3 runs | 82,000 to 87,000 | 97 to 100 µs | 142 to 160 µs |
+
+**The target of 100,000 is missed on that machine.** Each run includes the client's start and the growth of its window. The nodes' part is now the larger one: about 20 reports
+per key by calculation, with the overlap of scans and ranges, and their profile is mostly reads of entries and copies. A client that merged the 48 scans itself would need 5, and is the next step. It was not built.
+
+### The batch equals single verifications
+
+An export archives listed certificates, and a restore verifies them singly. So a batch must accept nothing that a single check rejects. The usual equation
+`Σ z·R + Σ z·c·Y = (Σ z·s)·G` with random `z` does: a signer can add a point of order 2 to `R`, and half of all `z` remove it.
+
+Let all `R` and `Y` be canonical encodings of points in the prime-order subgroup, and no `R` the identity. Each single equation is then one in a group of prime order, and a false one survives
+128 random bits with a probability of 2^-128. So it remains to test that membership. A multiplication by the group order for each point would cost more than the single checks.
+
+The batch instead multiplies the sums of 64 random subsets. If a point is outside the subgroup, the sums with and without it differ in their cosets, so each subset passes with a probability of at most 1/2.
+The subsets come from the client's generator after the page has arrived, so a signer cannot search for them, and 2^-64 per attempt suffices. One random byte per point selects 8 subsets with one addition, through 256 buckets.
+
+A batch that fails decides nothing: each certificate is then checked singly. So a key outside the subgroup, or a corrupt page, only costs time.

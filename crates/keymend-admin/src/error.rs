@@ -38,6 +38,9 @@ pub enum Error {
     /// The cluster file cannot be read or written.
     #[error("the cluster file")]
     ClusterFile(#[from] FileError),
+    /// The file that records the progress of a job cannot be read or written.
+    #[error("the progress file")]
+    ProgressFile(#[source] std::io::Error),
     /// An [`OperatorKey`](crate::OperatorKey) did not sign.
     #[error(transparent)]
     Signing(Box<dyn std::error::Error + Send + Sync>),

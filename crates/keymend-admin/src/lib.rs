@@ -35,6 +35,7 @@ pub mod cluster_status;
 pub mod description;
 mod error;
 mod operator_key;
+pub mod refresh;
 mod refusal;
 mod report;
 pub mod risk;

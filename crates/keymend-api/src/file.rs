@@ -233,6 +233,15 @@ pub enum WriteMode {
 
 /// Writes the concatenation of `parts` to `path`, atomically and durably.
 pub fn write_file(path: &Path, parts: &[&[u8]], mode: WriteMode) -> Result<(), FileError> {
+    write_file_with(path, mode, |file| parts.iter().try_for_each(|part| file.write_all(part)))
+}
+
+/// Like [`write_file`], with the content that `write_content` writes.
+pub fn write_file_with(
+    path: &Path,
+    mode: WriteMode,
+    write_content: impl FnOnce(&mut fs::File) -> io::Result<()>,
+) -> Result<(), FileError> {
     let write = || -> io::Result<()> {
         let path = std::path::absolute(path)?;
         let directory = path.parent().unwrap_or(&path);
@@ -246,7 +255,7 @@ pub fn write_file(path: &Path, parts: &[&[u8]], mode: WriteMode) -> Result<(), F
             let _ = fchown(file.as_file(), Some(replaced.uid()), None);
             file.as_file().set_permissions(replaced.permissions())?;
         }
-        parts.iter().try_for_each(|part| file.write_all(part))?;
+        write_content(file.as_file_mut())?;
         file.as_file().sync_all()?;
         match mode {
             WriteMode::ReplacePublic => file.persist(&path)?,

@@ -23,7 +23,7 @@ pub use dial::{LookupError, PendingLookup, Resolver, connect_first};
 pub use environment::{Environment, Socket};
 pub use file::{
     ClusterFile, FileError, KEY_FILE_HEADER, WriteMode, parse_key_file, read_key_file, write_file,
-    write_key_file,
+    write_file_with, write_key_file,
 };
 pub use hint::{HINT_HEADER, format_hint, parse_hint};
 pub use query::{GetKeyQuery, InspectKeysQuery, ListKeysQuery, NamedKeyQuery, format_target};
@@ -51,6 +51,10 @@ pub const WARM_UP_HEADER: &str = "keymend-warming-up";
 
 /// With the value `1`, a listing names the keys without a verdict instead of failing (S7).
 pub const UNDETERMINED_HEADER: &str = "keymend-accept-undetermined";
+
+/// In `Accept`, this asks for a listing's `KeyPage` in postcard, which has half the bytes of its JSON.
+/// That encoding admits no further field, so any change of it needs another name (C3).
+pub const BINARY_PAGE_TYPE: &str = "application/vnd.keymend.key-page.1";
 
 /// The TLS server name for which a node always presents the certificate of its incarnation key.
 pub const INCARNATION_SERVER_NAME: &str = "incarnation.keymend.invalid";

@@ -266,6 +266,23 @@ impl Client {
         Ok((0..count).map(|_| (0..MAX_SEARCH_LENGTH).find_map(|_| draw_request_id())).collect())
     }
 
+    /// Fails if one of `holders` is unreachable, or reports that it cannot take part in a dealing.
+    ///
+    /// A refresh needs all holders, so a bulk job can leave such a key for later instead of waiting.
+    pub async fn check_dealing_holders(&self, holders: &[NodeId]) -> Result<()> {
+        let reports = &self.shared.dealing_reports;
+        let check_holder = async |node_id: &NodeId| {
+            let endpoint = self.shared.cluster.get_endpoint(*node_id)?;
+            if !endpoint.confirm_reachable(MAX_ANSWER_AGE).await {
+                return Err(Error::Unreachable(*node_id));
+            }
+            drop(reports.request_report(&endpoint));
+            Ok(())
+        };
+        futures_util::future::try_join_all(holders.iter().map(check_holder)).await?;
+        reports.get_exclusions().check_holders(holders)
+    }
+
     /// Fails if `request`, first sent `age` ago, is a creation whose holders cannot finish it.
     ///
     /// `failed` are the nodes that have answered it with `unavailable`.

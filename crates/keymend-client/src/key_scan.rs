@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use keymend_types::api::{KeyPage, MAX_PAGE_SIZE};
 use keymend_types::list::{Cursor, Filter, Frontier};
 use keymend_types::{KeyId, Namespace};
@@ -51,8 +52,16 @@ struct RangePage {
 impl Client {
     /// Starts to list all keys of `namespace`, or of all namespaces, several pages at a time.
     pub fn scan_keys(&self, namespace: Option<Namespace>) -> Result<KeyScan> {
+        self.resume_scan(namespace, &[])
+    }
+
+    /// Like [`Self::scan_keys`], from a result of [`KeyScan::get_cursor`] or a page's `next_cursor`.
+    ///
+    /// This client's cluster state must have the layout of that cursor.
+    pub fn resume_scan(&self, namespace: Option<Namespace>, cursor: &[u8]) -> Result<KeyScan> {
         let state = self.get_cluster_state();
-        let (mut ranges, mut next_cursor) = (VecDeque::new(), Some(Cursor::decode(&state, &[])?));
+        let (mut ranges, mut next_cursor) =
+            (VecDeque::new(), Some(Cursor::decode(&state, cursor)?));
         while let Some(cursor) = next_cursor {
             ranges.push_back(KeyRange { cursor, end: Frontier::End, request: JoinSet::new() });
             next_cursor = Filter::new(&state, namespace, cursor)?.find_next_cursor(Frontier::End);
@@ -103,6 +112,14 @@ impl KeyScan {
         }
         self.start_requests();
         Ok(Some(page.keys))
+    }
+
+    /// Returns a position before every key that has yet to be returned, or `None` at the end.
+    ///
+    /// It stays before the first unresolved key, so a resumed scan can repeat keys.
+    pub fn get_cursor(&self) -> Option<Bytes> {
+        let unresolved = self.unresolved.first().map(|(_, cursor)| *cursor);
+        unresolved.or(self.ranges.front().map(|range| range.cursor)).map(|cursor| cursor.encode())
     }
 
     /// Fails if keys are unresolved, and queues a range for each of them.

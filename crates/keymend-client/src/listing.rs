@@ -5,9 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use http::HeaderValue;
+use http::header::{ACCEPT, CONTENT_TYPE};
+use keymend_api::BINARY_PAGE_TYPE;
 use keymend_crypto::THRESHOLD;
 use keymend_types::api::{ErrorCode, KeyPage, Operation, Request, Response};
 use keymend_types::cluster::{MAX_HOLDERS_PER_ZONE, Member, count_placeable};
+use keymend_types::encoding::decode_value;
 use keymend_types::list::{Cursor, Filter, Frontier};
 use keymend_types::{KeyId, Namespace, NodeId};
 use rand::Rng;
@@ -287,7 +291,14 @@ impl PageRequest<'_> {
 
 async fn fetch_page(endpoint: Arc<Endpoint>, request: Request) -> Result<KeyPage> {
     let requests = [request];
-    let response = endpoint.send_request(encode_requests(&requests, &Default::default())).await?;
+    let mut encoded = encode_requests(&requests, &Default::default());
+    encoded.headers.push((ACCEPT, HeaderValue::from_static(BINARY_PAGE_TYPE)));
+    let response = endpoint.send_request(encoded).await?;
+    // An earlier or a later release answers in JSON.
+    if response.headers().get(CONTENT_TYPE).is_some_and(|value| value == BINARY_PAGE_TYPE) {
+        let page = decode_value(response.body());
+        return page.ok_or_else(|| Error::from_invalid_response("the binary page is malformed"));
+    }
     match decode_results(&requests, &response)?.swap_remove(0)? {
         Response::KeyPage(page) => Ok(page),
         _ => unreachable!("a decoded response matches its operation"),

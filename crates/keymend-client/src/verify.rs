@@ -1,21 +1,15 @@
 //! The checks that make a response trustworthy whichever node sent it (P1, P8, V2).
 
-use std::num::NonZero;
 use std::sync::Arc;
-use std::thread::available_parallelism;
 
-use futures_util::future::try_join_all;
 use keymend_crypto::identity::{PreparedPublicKey, PublicKey};
 use keymend_types::api::{ErrorCode, Operation, Request, RequestError, Response};
 use keymend_types::cluster::ClusterState;
-use keymend_types::key::{KeyRecord, Stage};
+use keymend_types::key::{CertifiedRecord, KeyRecord, Stage};
 
 use crate::endpoint::Endpoint;
 use crate::task::unwrap_output;
 use crate::{Client, Error, Key, Result};
-
-/// Concurrent pages already use several threads, and each wake-up costs as much as a few certificates.
-const MIN_KEYS_PER_THREAD: usize = 96;
 
 impl Client {
     /// Returns `response` if it is a valid result of `request`. It came from `endpoint`.
@@ -67,29 +61,31 @@ impl Client {
     ) -> Result<()> {
         let state = self.shared.cluster.get_state();
         if !keys.iter().all(|key| key.has_status_of(&state))
-            || self.verify_in_parallel(request, keys).await.is_err()
+            || self.verify_on_thread(request, keys).await.is_err()
         {
             Box::pin(self.shared.cluster.sync_unless_stalled(endpoint)).await?;
-            self.verify_in_parallel(request, keys).await?;
+            self.verify_on_thread(request, keys).await?;
         }
         Ok(())
     }
 
-    async fn verify_in_parallel(&self, request: &Request, keys: &[Key]) -> Result<()> {
-        if self.shared.cluster.environment.is_deterministic() {
+    async fn verify_on_thread(&self, request: &Request, keys: &[Key]) -> Result<()> {
+        if keys.is_empty() || self.shared.cluster.environment.is_deterministic() {
             return self.verify_certificates(request, keys);
         }
-        let thread_count = available_parallelism().map_or(1, NonZero::get);
-        let chunk_size = keys.len().div_ceil(thread_count).max(MIN_KEYS_PER_THREAD);
-        let jobs = keys.chunks(chunk_size).map(|keys| {
-            let (client, request, keys) = (self.clone(), request.clone(), keys.to_vec());
-            tokio::task::spawn_blocking(move || client.verify_certificates(&request, &keys))
-        });
-        unwrap_output(try_join_all(jobs).await).await.into_iter().collect()
+        // The pages of a scan are concurrent, and a larger batch costs less per key.
+        let (client, request, keys) = (self.clone(), request.clone(), keys.to_vec());
+        let job = tokio::task::spawn_blocking(move || client.verify_certificates(&request, &keys));
+        unwrap_output(job.await).await
     }
 
     fn verify_certificates(&self, request: &Request, keys: &[Key]) -> Result<()> {
         let state = self.shared.cluster.get_state();
+        if keys.iter().all(|key| key.certificate.get_stage() == Stage::Settled)
+            && CertifiedRecord::confirm_batch(keys.iter().map(|key| &key.certified), &state)
+        {
+            return Ok(());
+        }
         keys.iter().try_for_each(|key| self.verify_certificate(&state, request, key))
     }
 

@@ -3,6 +3,7 @@
 //! The protocols are written once, generic over a private group trait. The public interface
 //! selects the group with a [`Curve`] or [`Scheme`] value and exchanges byte strings.
 
+pub mod batch_verification;
 pub mod dealing;
 pub mod derivation;
 pub mod ecdsa;

@@ -26,7 +26,7 @@ pub(crate) fn join_halves(first: &[u8; 32], second: &[u8; 32]) -> [u8; 64] {
     joined
 }
 
-fn split_halves(signature: &[u8; 64]) -> (&[u8; 32], &[u8; 32]) {
+pub(crate) fn split_halves(signature: &[u8; 64]) -> (&[u8; 32], &[u8; 32]) {
     let (halves, _) = signature.as_chunks();
     (&halves[0], &halves[1])
 }

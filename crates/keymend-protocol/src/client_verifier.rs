@@ -1,6 +1,6 @@
 //! S6: verifies clients' signatures before their requests enter any queue, on any thread.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -17,10 +17,16 @@ use crate::{ClusterId, Context};
 #[derive(Debug)]
 pub struct ClientVerifier {
     cluster_id: ClusterId,
-    /// Each client's expiry.
-    keys: BTreeMap<PublicKey, u64>,
+    clients: Clients,
     pub(crate) client_keys: Arc<ClientKeys>,
     pub(crate) signatures: Arc<SignatureCache>,
+}
+
+#[derive(Debug)]
+enum Clients {
+    Listed(BTreeSet<PublicKey>),
+    /// A copy shares its maps, so a change costs the event loop nothing per client.
+    Enrolled(Box<ClusterState>),
 }
 
 /// A request for [`crate::Node::handle_request`]. A coordinator does not repeat the signature check of a
@@ -48,16 +54,14 @@ impl Deref for ClientRequest {
 impl ClientVerifier {
     /// Accepts the signatures of `clients` for `cluster_id`.
     pub fn new(cluster_id: ClusterId, clients: impl IntoIterator<Item = PublicKey>) -> Self {
-        let keys = clients.into_iter().map(|key| (key, u64::MAX)).collect();
-        Self { cluster_id, keys, client_keys: Arc::default(), signatures: Arc::default() }
+        let clients = Clients::Listed(clients.into_iter().collect());
+        Self { cluster_id, clients, client_keys: Arc::default(), signatures: Arc::default() }
     }
 
     /// Accepts the signatures of the clients that have a permission in `state` and are not frozen.
     pub fn from_state(state: &ClusterState) -> Self {
-        let clients =
-            state.get_clients().iter().filter(|(key, _)| find_active_client(state, key, 0).is_ok());
-        let keys = clients.map(|(key, client)| (*key, client.get_expiry_ms()));
-        Self { keys: keys.collect(), ..Self::new(state.get_cluster_id(), []) }
+        let clients = Clients::Enrolled(state.clone().into());
+        Self { clients, ..Self::new(state.get_cluster_id(), []) }
     }
 
     /// Checks that one signature of an enrolled client covers all `requests`, and is valid at
@@ -99,9 +103,11 @@ impl ClientVerifier {
             expires_at_ms.checked_sub(unix_ms).is_some_and(|left_ms| left_ms <= MAX_EXPIRY_MS);
         let signed = SignedMessage(*client, message, *signature);
         let verify = || self.client_keys.verify_signature(client, message, signature);
-        is_current
-            && self.keys.get(client).is_some_and(|expiry_ms| unix_ms < *expiry_ms)
-            && self.signatures.check_signature(signed, is_shared, verify)
+        let is_active = match &self.clients {
+            Clients::Listed(keys) => keys.contains(client),
+            Clients::Enrolled(state) => find_active_client(state, client, unix_ms).is_ok(),
+        };
+        is_current && is_active && self.signatures.check_signature(signed, is_shared, verify)
     }
 }
 

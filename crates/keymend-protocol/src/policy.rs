@@ -33,10 +33,14 @@ pub(crate) fn find_active_client<'a>(
 /// Returns the time from `unix_ms` until some client name has no active key. A key that a rotation
 /// has replaced expires without an outage.
 pub(crate) fn compute_client_remaining_ms(cluster: &ClusterState, unix_ms: u64) -> Option<u64> {
-    let mut expiries = BTreeMap::<&str, u64>::new();
-    for client in cluster.get_clients().values().filter(|client| client.is_active(unix_ms)) {
-        let expiry_ms = expiries.entry(&client.name).or_default();
-        *expiry_ms = client.get_expiry_ms().max(*expiry_ms);
+    let list_active = || cluster.get_clients().values().filter(|client| client.is_active(unix_ms));
+    // Each status calls this, and a map of 10,000 names would take milliseconds.
+    let expiring = list_active().filter(|client| client.get_expiry_ms() < u64::MAX);
+    let mut expiries: BTreeMap<&str, u64> = expiring.map(|client| (&*client.name, 0)).collect();
+    expiries.first_key_value()?;
+    for client in list_active() {
+        (expiries.entry(&client.name))
+            .and_modify(|expiry_ms| *expiry_ms = client.get_expiry_ms().max(*expiry_ms));
     }
     Some(expiries.into_values().filter(|expiry_ms| *expiry_ms < u64::MAX).min()? - unix_ms)
 }

@@ -1,13 +1,15 @@
 //! The routes that a client signs.
 
 use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use keymend_api::{
-    BatchBody, BatchResults, CreateKeyBody, GetKeyQuery, InspectKeysQuery, InspectionPageBody,
-    KeyBody, KeyPageBody, ListKeysQuery, NamedKeyQuery, RefreshKeyBody, ResponseBody, SignBody,
-    SignatureBody, TransferBody, TransferOutputBody, UNDETERMINED_HEADER,
+    BINARY_PAGE_TYPE, BatchBody, BatchResults, CreateKeyBody, GetKeyQuery, InspectKeysQuery,
+    InspectionPageBody, KeyBody, KeyPageBody, ListKeysQuery, NamedKeyQuery, RefreshKeyBody,
+    ResponseBody, SignBody, SignatureBody, TransferBody, TransferOutputBody, UNDETERMINED_HEADER,
 };
 use keymend_protocol::api::{Item, Operation, Response};
+use keymend_protocol::encoding::encode_value;
 
 use super::error::{HttpError, Json, JsonResult};
 use super::extract::{PathKeyId, Query, RawBody};
@@ -51,8 +53,13 @@ pub(super) async fn list_keys(
         page.check_determined()?;
     }
     // R9: a page has megabytes of JSON, and this thread also runs the event loop.
-    let encode_page =
-        move || KeyPageBody::from_response(&operation, page).map(|body| Json(body).into_response());
+    let is_binary = headers.get(ACCEPT).is_some_and(|value| value == BINARY_PAGE_TYPE);
+    let encode_page = move || match page {
+        Response::KeyPage(page) if is_binary => {
+            Ok(([(CONTENT_TYPE, BINARY_PAGE_TYPE)], encode_value(&page)).into_response())
+        }
+        page => KeyPageBody::from_response(&operation, page).map(|body| Json(body).into_response()),
+    };
     Ok(submission.caller.run_on_thread(encode_page).await?)
 }
 

@@ -19,6 +19,10 @@ use crate::support::*;
 /// The adversary has 3 of a name's holders in a retired layout, and the incarnation keys of all 5.
 /// It certifies a key of its own under that name. Returns the ID of that key.
 fn forge_named_key(cluster: &mut Cluster) -> KeyId {
+    forge_before_change(cluster, swap_cells)
+}
+
+fn forge_before_change(cluster: &mut Cluster, change_layout: impl FnOnce(&mut Cluster)) -> KeyId {
     let foreign = cluster.create_key(Scheme::Ed25519);
     cluster.wait_until_settled(&foreign);
     let state = cluster.get_cluster_state().clone();
@@ -39,7 +43,7 @@ fn forge_named_key(cluster: &mut Cluster) -> KeyId {
         cluster.wait_until_ready();
     }
     let sources = foreign.record.holders.map(|holder| cluster.snapshot_disk(holder));
-    swap_cells(cluster);
+    change_layout(cluster);
     cluster.run_for(10 * SECOND);
     cluster.retire_old_layouts();
     for (holder, source) in record.holders.iter().zip(sources).take(3) {
@@ -125,6 +129,25 @@ fn foreign_key_with_two_shares_gets_no_row() {
     let holder = cluster.get_holders(key_id)[0];
     let result = execute_operation(&mut cluster, holder, build_read());
     assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+}
+
+/// The 2 honest holders of the forged record still hold its name, and find the key unrecoverable.
+#[test]
+fn unrecoverable_foreign_key_gets_no_row() {
+    let mut cluster = Cluster::with_node_count(5);
+    let key_id = forge_before_change(&mut cluster, |cluster| {
+        let added = [(); 3].map(|()| cluster.add_node());
+        cluster.change_layout(&added, &[1, 2, 3].map(NodeId));
+    });
+    cluster.run_for(10 * SECOND);
+    let mut disk = cluster.snapshot_disk(NodeId(1));
+    disk.entries.remove(&key_id);
+    cluster.restore_disk(NodeId(1), &disk);
+    cluster.run_for(30 * SECOND);
+    for holder in [4, 5].map(NodeId) {
+        assert_eq!(get_key_state(&cluster, holder, key_id), KeyState::Unrecoverable);
+    }
+    assert_key_is_not_stored(&cluster, key_id);
 }
 
 /// Moves a named key to the other cell, retires its layout, and restores the nodes that `is_restored`

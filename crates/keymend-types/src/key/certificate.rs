@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use keymend_crypto::HOLDER_COUNT;
+use keymend_crypto::batch_verification::verify_signatures;
 use keymend_crypto::identity::{PreparedPublicKey, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -119,6 +120,11 @@ impl Certificate {
     }
 }
 
+/// The subgroup checks of a batch cost as much as the single verifications of about this many keys.
+const MIN_BATCH_KEY_COUNT: usize = 48;
+
+type HolderSignatures = Vec<(NodeId, PublicKey, Signature)>;
+
 /// A record with its certificate, as nodes and clients exchange it. It may be unverified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CertifiedRecord {
@@ -141,8 +147,51 @@ impl CertifiedRecord {
 
     /// Checks the record and all 5 signatures. Fenced incarnations count as signers.
     pub fn verify(&self, cluster: &ClusterState) -> Result<(), RecordError> {
-        self.prepare_check(cluster, |key| PreparedPublicKey::new(key).ok().map(Arc::new))?
-            .verify_signatures()
+        let (message, signatures) = self.list_signatures(cluster)?;
+        signatures.into_iter().try_for_each(|(node_id, key, signature)| {
+            key.verify_signature(&message, &signature)
+                .map_err(|_| RecordError::InvalidEndorsement(node_id))
+        })
+    }
+
+    /// Returns true only if [`Self::verify`] accepts all `keys`, in a fraction of its time.
+    ///
+    /// After `false`, which it also returns for few keys, the caller must verify each.
+    pub fn confirm_batch<'a>(
+        keys: impl ExactSizeIterator<Item = &'a Self>,
+        cluster: &ClusterState,
+    ) -> bool {
+        if keys.len() < MIN_BATCH_KEY_COUNT {
+            return false;
+        }
+        let Ok(keys) = keys.map(|key| key.list_signatures(cluster)).collect::<Result<Vec<_>, _>>()
+        else {
+            return false;
+        };
+        let signatures = keys.iter().flat_map(|(message, signatures)| {
+            signatures.iter().map(|(_, key, signature)| (*key, &message[..], *signature))
+        });
+        verify_signatures(&Vec::from_iter(signatures), &mut rand::rng()).is_ok()
+    }
+
+    /// Checks the record, and returns the signed message with the holders' signatures.
+    fn list_signatures(
+        &self,
+        cluster: &ClusterState,
+    ) -> Result<(Vec<u8>, HolderSignatures), RecordError> {
+        self.record.validate(cluster)?;
+        let signatures = self.record.holders.iter().zip(&self.certificate.endorsements).map(
+            |(&node_id, &Endorsement { incarnation, signature })| {
+                let approved = cluster.get_incarnations().get(&incarnation);
+                let approved = approved.filter(|approved| approved.node_id == node_id);
+                let approved =
+                    approved.ok_or(RecordError::UnknownIncarnation { node_id, incarnation })?;
+                Ok((node_id, approved.public_key, signature))
+            },
+        );
+        let message =
+            self.certificate.claim.get_signed_message(&self.record.compute_version_id().digest);
+        Ok((message, signatures.collect::<Result<_, _>>()?))
     }
 
     /// Runs the checks that need `cluster`, and returns the remaining signature checks.
@@ -153,24 +202,11 @@ impl CertifiedRecord {
         cluster: &ClusterState,
         mut prepare_key: impl FnMut(&PublicKey) -> Option<Arc<PreparedPublicKey>>,
     ) -> Result<CertificateCheck, RecordError> {
-        self.record.validate(cluster)?;
-        let signatures = self.record.holders.iter().zip(&self.certificate.endorsements).map(
-            |(&node_id, endorsement)| {
-                let incarnation = endorsement.incarnation;
-                let approved = cluster
-                    .get_incarnations()
-                    .get(&incarnation)
-                    .filter(|approved| approved.node_id == node_id);
-                let key = approved.and_then(|approved| prepare_key(&approved.public_key));
-                Ok((
-                    node_id,
-                    key.ok_or(RecordError::UnknownIncarnation { node_id, incarnation })?,
-                    endorsement.signature,
-                ))
-            },
-        );
-        let message =
-            self.certificate.claim.get_signed_message(&self.record.compute_version_id().digest);
+        let (message, signatures) = self.list_signatures(cluster)?;
+        let signatures = signatures.into_iter().map(|(node_id, key, signature)| {
+            let key = prepare_key(&key).ok_or(RecordError::InvalidEndorsement(node_id))?;
+            Ok((node_id, key, signature))
+        });
         Ok(CertificateCheck { message, signatures: signatures.collect::<Result<_, _>>()? })
     }
 }

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
+use std::io::{BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use clap::Args;
-use keymend_api::{ClusterFile, KeyBody, WriteMode, write_file};
+use keymend_api::{ClusterFile, KeyBody, WriteMode, write_file, write_file_with};
 use keymend_crypto::HOLDER_COUNT;
 use keymend_types::cluster::{ClusterState, SignedChange};
 use keymend_types::key::CertifiedRecord;
@@ -260,10 +261,14 @@ fn create_directory(path: &Path) -> Result<()> {
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
-    serde_json::from_slice(&bytes).with_context(|| format!("{path:?} is malformed"))
+    let file = File::open(path).with_context(|| format!("cannot read {path:?}"))?;
+    serde_json::from_reader(BufReader::new(file)).with_context(|| format!("{path:?} is malformed"))
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize, mode: WriteMode) -> Result<()> {
-    Ok(write_file(path, &[&serde_json::to_vec_pretty(value)?, b"\n"], mode)?)
+    Ok(write_file_with(path, mode, |file| {
+        let mut writer = BufWriter::new(file);
+        serde_json::to_writer_pretty(&mut writer, value)?;
+        writeln!(writer).and_then(|()| writer.flush())
+    })?)
 }

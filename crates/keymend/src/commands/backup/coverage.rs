@@ -1,17 +1,19 @@
 //! Which keys an archive has, and which it should have, and which of their dealings the custodians'
 //! receipts support. Every command judges an archive by this one reader.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use keymend_crypto::{HOLDER_COUNT, Quorum, THRESHOLD};
-use keymend_types::KeyId;
 use keymend_types::cluster::{ClusterState, KeyStatus};
-use keymend_types::key::CertifiedRecord;
+use keymend_types::key::{CertifiedRecord, RecordError};
+use keymend_types::{KeyId, Namespace};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::archive::{Archive, ArchivedKey, Index, SegmentId};
+use super::archive::{Archive, ArchivedKey, Index, SegmentId, Segments};
 use super::node_state::list_signing_states;
 use super::receipt::{InvalidDealings, Receipt};
 use crate::output::{Output, print_diagnostic};
@@ -27,9 +29,9 @@ pub struct ArchivedDealings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Support {
     /// The custodians that have found none of them invalid, checked or not.
-    possible_count: usize,
+    possible_count: u8,
     /// The custodians that have found all of them valid.
-    confirmed_count: usize,
+    confirmed_count: u8,
 }
 
 pub struct CoveredKey {
@@ -38,16 +40,44 @@ pub struct CoveredKey {
     support: Support,
 }
 
+/// The best dealings of one key. With its ID in the segment, it takes 56 bytes.
+#[derive(Clone, Copy)]
+struct Rating {
+    segment_offset: u32,
+    key_offset: u32,
+    namespace_offset: u32,
+    support: Support,
+}
+
+/// A readable segment.
+struct Segment {
+    segment_id: SegmentId,
+    key_ids: Vec<KeyId>,
+    /// The distinct namespaces of its keys.
+    namespaces: Vec<Namespace>,
+}
+
+/// What a segment contributes to a [`Coverage`].
+struct RatedSegment {
+    segment: Segment,
+    ratings: Vec<Rating>,
+    records: Vec<CoveredKey>,
+    invalid_keys: Vec<(KeyId, RecordError)>,
+}
+
 pub struct Coverage {
-    /// P8: the keys whose certificates verify.
+    segments: Vec<Segment>,
+    /// P8: the keys whose certificates verify, in the order of their IDs.
+    ratings: Vec<Rating>,
+    /// Their records, if [`Self::read_with_records`] has made this.
     pub keys: BTreeMap<KeyId, CoveredKey>,
     /// Why each other key that was exported and is not destroyed cannot be restored.
     pub unusable_keys: BTreeMap<KeyId, String>,
     /// The damaged or missing segments whose keys the index does not name.
     pub unknown_segments: BTreeSet<SegmentId>,
     pub damaged_segment_count: usize,
-    /// The stored index, and the keys of all readable segments.
-    pub index: Index,
+    /// What the stored index says about the segments that are not readable.
+    lost_segments: Index,
     index_error: Option<String>,
 }
 
@@ -58,72 +88,122 @@ impl Coverage {
         Self::read_with_receipts(archive, state, &receipts, output)
     }
 
+    /// Like [`Self::read_archive`], and fills `keys`, which takes about 1 KB for each.
+    pub fn read_with_records(
+        archive: &Archive,
+        state: &ClusterState,
+        output: Output,
+    ) -> Result<Self> {
+        let receipts = Receipt::load_all(archive).collect::<Result<Vec<_>>>()?;
+        Self::read_segments(archive, state, &receipts, output, true)
+    }
+
     pub fn read_with_receipts(
         archive: &Archive,
         state: &ClusterState,
         receipts: &[Receipt],
         output: Output,
     ) -> Result<Self> {
+        Self::read_segments(archive, state, receipts, output, false)
+    }
+
+    fn read_segments(
+        archive: &Archive,
+        state: &ClusterState,
+        receipts: &[Receipt],
+        output: Output,
+        keeps_records: bool,
+    ) -> Result<Self> {
         // An export writes a segment before it names it.
-        let (mut index, index_error) = match archive.load_index() {
-            Ok(index) => (index, None),
-            Err(error) => (Index::new(), Some(format!("{error:#}"))),
+        let (index, index_error) = match archive.load_index() {
+            Ok(index) => (Mutex::new(index), None),
+            Err(error) => (Mutex::default(), Some(format!("{error:#}"))),
         };
         let states = list_signing_states(state);
-        let rate_segment = |segment_id: SegmentId, keys: Vec<ArchivedKey>| {
-            let reports: Vec<_> =
-                receipts.iter().filter_map(|receipt| receipt.segments.get(&segment_id)).collect();
-            let rate_key = |ArchivedKey { key, .. }: &ArchivedKey| {
-                let (support, holders) = select_dealings(key.record.key_id, &reports);
-                let dealings = ArchivedDealings { segment_id: segment_id.clone(), holders };
-                let is_earlier_valid = || states[1..].iter().any(|state| key.verify(state).is_ok());
-                let error = key.verify(state).err().filter(|_| !is_earlier_valid());
-                (CoveredKey { key: key.clone(), dealings, support }, error)
-            };
-            (segment_id.clone(), keys.par_iter().map(rate_key).collect::<Vec<_>>())
+        let read_segment = |segment_id: SegmentId, keys: Vec<ArchivedKey>| {
+            index.lock().remove(&segment_id);
+            rate_segment(segment_id, keys, (&states, receipts), keeps_records)
         };
-        let segments = archive.map_segments(output, "reading", rate_segment)?;
-        for (segment_id, error) in &segments.damaged {
+        let Segments { results, damaged } =
+            archive.map_segments(output, "reading", read_segment)?;
+        for (segment_id, error) in &damaged {
             print_diagnostic(format_args!(
                 "warning: {:?} is damaged: {error:#}",
                 archive.get_segment_path(segment_id)
             ));
         }
-        let (mut keys, mut unusable_keys) = (BTreeMap::<_, CoveredKey>::new(), BTreeMap::new());
-        for (segment_id, rated) in segments.results {
-            index.insert(
-                segment_id,
-                rated.iter().map(|(rated, _)| rated.key.record.key_id).collect(),
-            );
-            for (covered, error) in rated {
-                let key_id = covered.key.record.key_id;
-                if let Some(error) = error {
-                    let problem =
-                        format!("the cluster state lacks a change, or has lifted it: {error}");
-                    unusable_keys.insert(key_id, problem);
-                } else if keys.get(&key_id).is_none_or(|other| other.support < covered.support) {
-                    keys.insert(key_id, covered);
-                }
-            }
-        }
-        for (segment_id, key_ids) in &index {
-            for key_id in key_ids.iter().filter(|key_id| !keys.contains_key(key_id)) {
+        let mut coverage = Self {
+            segments: Vec::new(),
+            ratings: Vec::with_capacity(results.iter().map(|rated| rated.ratings.len()).sum()),
+            keys: BTreeMap::new(),
+            unusable_keys: BTreeMap::new(),
+            unknown_segments: BTreeSet::new(),
+            damaged_segment_count: damaged.len(),
+            lost_segments: index.into_inner(),
+            index_error,
+        };
+        results.into_iter().for_each(|rated| coverage.add_segment(rated));
+        let Self { segments, ratings, .. } = &mut coverage;
+        ratings.par_sort_unstable_by_key(|rating| {
+            (rating.get_key_id(segments), Reverse(rating.support))
+        });
+        ratings.dedup_by_key(|rating| rating.get_key_id(segments));
+
+        let mut unusable_keys = std::mem::take(&mut coverage.unusable_keys);
+        for (segment_id, key_ids) in &coverage.lost_segments {
+            for key_id in key_ids.iter().filter(|key_id| coverage.find_support(key_id).is_none()) {
                 unusable_keys.entry(*key_id).or_insert_with(|| describe_loss(segment_id));
             }
         }
         unusable_keys.retain(|key_id, _| {
-            !keys.contains_key(key_id) && state.get_key_status(key_id) != KeyStatus::Destroyed
+            coverage.find_support(key_id).is_none()
+                && state.get_key_status(key_id) != KeyStatus::Destroyed
         });
+        let readable = coverage.segments.iter().map(|segment| &segment.segment_id);
+        let known = BTreeSet::from_iter(readable.chain(coverage.lost_segments.keys()));
         let named = receipts.iter().flat_map(|receipt| receipt.segments.keys());
-        let unknown = named.chain(segments.damaged.keys()).filter(|id| !index.contains_key(*id));
-        Ok(Self {
-            keys,
-            unusable_keys,
-            unknown_segments: unknown.cloned().collect(),
-            damaged_segment_count: segments.damaged.len(),
-            index,
-            index_error,
+        let unknown = named.chain(damaged.keys()).filter(|id| !known.contains(id));
+        Ok(Self { unusable_keys, unknown_segments: unknown.cloned().collect(), ..coverage })
+    }
+
+    fn add_segment(
+        &mut self,
+        RatedSegment { segment, ratings, records, invalid_keys }: RatedSegment,
+    ) {
+        let segment_offset = self.segments.len() as u32;
+        self.segments.push(segment);
+        self.ratings.extend(ratings.into_iter().map(|rating| Rating { segment_offset, ..rating }));
+        for covered in records {
+            let key_id = covered.key.record.key_id;
+            if self.keys.get(&key_id).is_none_or(|other| other.support < covered.support) {
+                self.keys.insert(key_id, covered);
+            }
+        }
+        for (key_id, error) in invalid_keys {
+            let problem = format!("the cluster state lacks a change, or has lifted it: {error}");
+            self.unusable_keys.insert(key_id, problem);
+        }
+    }
+
+    /// Returns the stored index, with the keys of all readable segments.
+    pub fn into_index(self) -> Index {
+        let readable =
+            self.segments.into_iter().map(|segment| (segment.segment_id, segment.key_ids));
+        self.lost_segments.into_iter().chain(readable).collect()
+    }
+
+    /// Returns each key whose certificate verifies, with its namespace.
+    pub fn list_keys(&self) -> impl Iterator<Item = (KeyId, Namespace)> {
+        self.ratings.iter().map(|rating| {
+            let namespaces = &self.segments[rating.segment_offset as usize].namespaces;
+            (*rating.get_key_id(&self.segments), namespaces[rating.namespace_offset as usize])
         })
+    }
+
+    fn find_support(&self, key_id: &KeyId) -> Option<Support> {
+        let offset =
+            self.ratings.binary_search_by_key(&key_id, |rating| rating.get_key_id(&self.segments));
+        offset.ok().map(|offset| self.ratings[offset].support)
     }
 
     /// Names everything that the archive has lost. It is complete only if there is nothing.
@@ -138,17 +218,67 @@ impl Coverage {
 
     /// Returns whether the archive has `key_id`, and the receipts leave it 3 custodians.
     pub fn is_archived(&self, key_id: &KeyId) -> bool {
-        self.keys.get(key_id).is_some_and(|key| key.support.possible_count >= THRESHOLD)
+        self.find_support(key_id)
+            .is_some_and(|support| usize::from(support.possible_count) >= THRESHOLD)
     }
 
     /// Returns whether further receipts can make `key_id` verified. Otherwise it needs new dealings.
     pub fn is_verifiable(&self, key_id: &KeyId) -> bool {
-        self.keys.get(key_id).is_some_and(|key| key.support.possible_count == HOLDER_COUNT)
+        self.find_support(key_id)
+            .is_some_and(|support| usize::from(support.possible_count) == HOLDER_COUNT)
     }
 
     /// P9: returns whether all 5 custodians have confirmed the same 3 dealings of `key_id`.
     pub fn is_verified(&self, key_id: &KeyId) -> bool {
-        self.keys.get(key_id).is_some_and(|key| key.support.confirmed_count == HOLDER_COUNT)
+        self.find_support(key_id)
+            .is_some_and(|support| usize::from(support.confirmed_count) == HOLDER_COUNT)
+    }
+}
+
+impl Rating {
+    fn get_key_id<'a>(&self, segments: &'a [Segment]) -> &'a KeyId {
+        &segments[self.segment_offset as usize].key_ids[self.key_offset as usize]
+    }
+}
+
+/// A certificate is valid if any of `states` accepts it. The first is the current one.
+fn rate_segment(
+    segment_id: SegmentId,
+    keys: Vec<ArchivedKey>,
+    (states, receipts): (&[ClusterState], &[Receipt]),
+    keeps_records: bool,
+) -> RatedSegment {
+    let reports =
+        Vec::from_iter(receipts.iter().filter_map(|receipt| receipt.segments.get(&segment_id)));
+    let is_confirmed =
+        CertifiedRecord::confirm_batch(keys.iter().map(|archived| &archived.key), &states[0]);
+    let key_ids = keys.iter().map(|archived| archived.key.record.key_id).collect();
+    let namespaces = keys.iter().map(|archived| archived.key.record.descriptor.namespace);
+    let namespaces = Vec::from_iter(BTreeSet::from_iter(namespaces));
+    let (mut ratings, mut records, mut invalid_keys) =
+        (Vec::with_capacity(keys.len()), vec![], vec![]);
+    for (key_offset, ArchivedKey { key, .. }) in (0..).zip(keys) {
+        let is_earlier_valid = || states[1..].iter().any(|state| key.verify(state).is_ok());
+        if !is_confirmed
+            && let Some(error) = key.verify(&states[0]).err().filter(|_| !is_earlier_valid())
+        {
+            invalid_keys.push((key.record.key_id, error));
+            continue;
+        }
+        let (support, holders) = select_dealings(key.record.key_id, &reports);
+        let namespace = key.record.descriptor.namespace;
+        let namespace_offset = namespaces.partition_point(|other| *other < namespace) as u32;
+        ratings.push(Rating { segment_offset: 0, key_offset, namespace_offset, support });
+        if keeps_records {
+            let dealings = ArchivedDealings { segment_id: segment_id.clone(), holders };
+            records.push(CoveredKey { key, dealings, support });
+        }
+    }
+    RatedSegment {
+        segment: Segment { segment_id, key_ids, namespaces },
+        ratings,
+        records,
+        invalid_keys,
     }
 }
 
@@ -164,8 +294,8 @@ fn select_dealings(key_id: KeyId, reports: &[&InvalidDealings]) -> (Support, Quo
         };
         let rejection_count = reports.iter().filter(is_rejected).count();
         let support = Support {
-            possible_count: HOLDER_COUNT - rejection_count,
-            confirmed_count: reports.len() - rejection_count,
+            possible_count: (HOLDER_COUNT - rejection_count) as u8,
+            confirmed_count: (reports.len() - rejection_count) as u8,
         };
         (support, holders)
     };

@@ -9,6 +9,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use clap::Args;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use indicatif::ProgressBar;
 use keymend_admin::get_unix_time_ms;
 use keymend_admin::text::format_timestamp;
 use keymend_api::KeyBody;
@@ -29,11 +30,12 @@ use crate::commands::import::session::ask_all_nodes;
 use crate::commands::key::DEFAULT_NAMESPACE;
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::key_listing::list_resolved_keys;
 use crate::output::{format_list, print_diagnostic};
 
 /// An interruption loses at most the keys of the segments in progress.
 const SEGMENT_KEY_COUNT: usize = 1024;
+/// The listed keys that wait for their export, at about 1 KB each.
+const CHUNK_KEY_COUNT: usize = 32 * SEGMENT_KEY_COUNT;
 /// Keeps a request small enough for a node to decode it between two signatures.
 const STEPS_PER_REQUEST: usize = 32;
 /// A refresh or a move can replace a version between its listing and its export.
@@ -47,6 +49,19 @@ const MAX_LAG_MS: u64 = 500;
 pub struct Arguments {
     #[command(flatten)]
     archive: ArchiveArguments,
+}
+
+/// The state of one run. Of an archived key, it keeps only the ID.
+struct Export<'a> {
+    client: &'a Client,
+    archive: &'a Archive,
+    progress: ProgressBar,
+    /// The new segments.
+    index: Index,
+    failures: BTreeMap<KeyId, String>,
+    key_count: usize,
+    /// The keys that the archive lacked.
+    missing_count: usize,
 }
 
 type Answers = BTreeMap<(KeyId, NodeId), keymend_client::Result<TransferOutput>>;
@@ -76,12 +91,21 @@ impl Arguments {
         let namespace = scope.map_or_else(|| DEFAULT_NAMESPACE.parse(), Ok)?;
         exchange_timestamps(&client, &archive, namespace).await?;
         let coverage = Coverage::read_archive(&archive, &archive.load_state()?, context.output)?;
-        let (key_count, keys, unresolved_ids) =
-            list_missing_keys(context, &client, scopes, &coverage).await?;
-        let (mut index, missing_count) = (coverage.index, keys.len() + unresolved_ids.len());
-        let mut failures = export_keys(context, &client, &archive, &mut index, keys).await?;
-        let cause = "no holder shows a verifiable certificate";
-        failures.extend(unresolved_ids.into_iter().map(|key_id| (key_id, cause.to_owned())));
+        let progress = context.output.start_counter("exporting");
+        let mut export = Export {
+            client: &client,
+            archive: &archive,
+            progress,
+            index: Index::new(),
+            failures: BTreeMap::new(),
+            key_count: 0,
+            missing_count: 0,
+        };
+        for scope in scopes {
+            export.export_scope(scope, &coverage).await?;
+        }
+        let Export { mut index, failures, key_count, missing_count, progress, .. } = export;
+        progress.finish_and_clear();
         if is_unrestricted && failures.is_empty() {
             for segment_id in &coverage.unknown_segments {
                 print_diagnostic(format_args!(
@@ -91,6 +115,7 @@ impl Arguments {
                 index.insert(segment_id.clone(), Vec::new());
             }
         }
+        index.extend(coverage.into_index());
         archive.save_index(&index)?;
         archive.merge_state(&fetch_node_state(&client).await?)?;
         let (exported_count, archived_count) =
@@ -154,33 +179,46 @@ async fn exchange_timestamps(
     Ok(())
 }
 
-/// Returns the number of keys in `scopes`, and the listed and the unresolved ones that the archive lacks.
-async fn list_missing_keys(
-    context: &Context,
-    client: &Client,
-    scopes: BTreeSet<Option<Namespace>>,
-    coverage: &Coverage,
-) -> Result<(usize, Vec<KeyDetails>, Vec<KeyId>)> {
-    let (mut key_count, mut missing, mut unresolved_ids) = (0, Vec::new(), Vec::new());
-    let progress = context.output.start_counter("listing keys");
-    for scope in scopes {
-        let add_page = |keys: Vec<KeyDetails>| {
-            key_count += keys.len();
-            progress.inc(keys.len() as u64);
-            missing
-                .extend(keys.into_iter().filter(|key| !coverage.is_verifiable(&key.record.key_id)));
-            Ok(true)
+impl Export<'_> {
+    /// Exports the keys of `scope` that the archive lacks, while it lists them.
+    async fn export_scope(&mut self, scope: Option<Namespace>, coverage: &Coverage) -> Result<()> {
+        let (mut scan, mut missing) = (self.client.scan_keys(scope)?, Vec::new());
+        let unresolved_ids = loop {
+            match scan.fetch_page().await {
+                Ok(Some(keys)) => {
+                    self.key_count += keys.len();
+                    missing.extend(
+                        keys.into_iter().filter(|key| !coverage.is_verifiable(&key.record.key_id)),
+                    );
+                }
+                Ok(None) => break Vec::new(),
+                Err(keymend_client::Error::UnresolvedKeys(key_ids)) => break key_ids,
+                Err(error) => return Err(error.into()),
+            }
+            if missing.len() >= CHUNK_KEY_COUNT {
+                self.export_chunk(take(&mut missing)).await?;
+            }
         };
-        unresolved_ids.extend(list_resolved_keys(client, scope, add_page).await?);
+        self.key_count += unresolved_ids.len();
+        for key_id in unresolved_ids.into_iter().filter(|key_id| !coverage.is_verifiable(key_id)) {
+            self.missing_count += 1;
+            self.failures.insert(key_id, "no holder shows a verifiable certificate".into());
+        }
+        self.export_chunk(missing).await
     }
-    key_count += unresolved_ids.len();
-    unresolved_ids.retain(|key_id| !coverage.is_verifiable(key_id));
-    Ok((key_count, missing, unresolved_ids))
+
+    async fn export_chunk(&mut self, keys: Vec<KeyDetails>) -> Result<()> {
+        self.missing_count += keys.len();
+        let failures =
+            export_keys(&self.progress, self.client, self.archive, &mut self.index, keys);
+        self.failures.extend(failures.await?);
+        Ok(())
+    }
 }
 
 /// Adds the new segments to `index`. Returns why each of `keys` that is still not archived has failed.
 async fn export_keys(
-    context: &Context,
+    progress: &ProgressBar,
     client: &Client,
     archive: &Archive,
     index: &mut Index,
@@ -205,7 +243,7 @@ async fn export_keys(
         }
         // A listing or a read can have taught the client a layout or an incarnation.
         archive.merge_state(&fetch_node_state(client).await?)?;
-        let mut errors = export_versions(context, client, archive, index, &keys).await?;
+        let mut errors = export_versions(progress, client, archive, index, &keys).await?;
         for key in take(&mut keys) {
             let key_id = key.record.key_id;
             failures.remove(&key_id);
@@ -220,14 +258,13 @@ async fn export_keys(
 
 /// Exports exactly the versions in `keys`, and returns the error of each that has failed.
 async fn export_versions(
-    context: &Context,
+    progress: &ProgressBar,
     client: &Client,
     archive: &Archive,
     index: &mut Index,
     keys: &[KeyDetails],
 ) -> Result<BTreeMap<KeyId, anyhow::Error>> {
     let (state, set_id) = (client.get_cluster_state(), archive.header.recovery_set_id);
-    let progress = context.output.start_progress("exporting", keys.len());
     // The nodes deal the next segment while this process verifies and writes one.
     let start_requests =
         |keys: &[KeyDetails]| tokio::spawn(request_dealings(client.clone(), set_id, keys.to_vec()));

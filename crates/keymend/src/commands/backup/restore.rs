@@ -151,7 +151,7 @@ impl ProposeArguments {
         );
         ensure!(self.from_cluster.unwrap_or(cluster_id) == archived_id, Failure::Refused(message));
         let old_state = load_old_state(archive, state)?;
-        let mut coverage = Coverage::read_archive(archive, &old_state, context.output)?;
+        let mut coverage = Coverage::read_with_records(archive, &old_state, context.output)?;
         let keys: Vec<_> = coverage.keys.values().map(|covered| &covered.key).collect();
         for namespace in &self.namespace {
             let message = format!("the archive has no key in --namespace {namespace}");
@@ -247,7 +247,8 @@ async fn open_restore(
     let state = client.get_cluster_state();
     let old_state = load_old_state(&archive, &state)?;
     let mut sources = BTreeMap::<_, Vec<CoveredKey>>::new();
-    for covered in Coverage::read_archive(&archive, &old_state, context.output)?.keys.into_values()
+    for covered in
+        Coverage::read_with_records(&archive, &old_state, context.output)?.keys.into_values()
     {
         sources.entry(covered.key.record.descriptor.public_key).or_default().push(covered);
     }

@@ -128,11 +128,10 @@ fn describe_missing_restrictions(
     state: &ClusterState,
 ) -> Option<String> {
     let states = [archived_state, state].map(|state| (state, state.list_restore_holds()));
-    let is_outdated = |key_id: &&KeyId| {
-        let namespace = coverage.keys[*key_id].key.record.descriptor.namespace;
+    let is_outdated = |&(ref key_id, namespace): &(KeyId, Namespace)| {
         let [archived, current] = states.each_ref().map(|(state, holds)| {
             let mut restrictions = Restrictions::default();
-            restrictions.add_keys(state, holds, [**key_id]);
+            restrictions.add_keys(state, holds, [*key_id]);
             let targets = [FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)];
             restrictions.is_stopped |=
                 targets.iter().any(|target| state.find_freeze(*target).is_some());
@@ -145,7 +144,8 @@ fn describe_missing_restrictions(
             || (current.1.is_stopped && !archived.1.is_stopped)
             || current.1.policies.iter().any(|policy| !archived.1.policies.contains(policy))
     };
-    let key_ids: Vec<_> = coverage.keys.keys().filter(is_outdated).collect();
+    let key_ids: Vec<_> =
+        coverage.list_keys().filter(is_outdated).map(|(key_id, _)| key_id).collect();
     (!key_ids.is_empty()).then(|| {
         format!(
             "its cluster.json is outdated for the status, freeze or policy of the key IDs {}; run \

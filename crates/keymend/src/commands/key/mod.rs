@@ -3,31 +3,25 @@
 mod create;
 mod destruction;
 mod key_list;
+mod list;
 pub(super) mod reference;
 mod refresh;
 mod show;
 
-use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keymend_admin::Session;
-use keymend_api::KeySummaryBody;
-use keymend_crypto::Scheme;
-use keymend_protocol::api::{ErrorCode, KeyPresence};
+use keymend_protocol::KeyId;
+use keymend_protocol::api::KeyPresence;
 use keymend_protocol::cluster::KeyStatus;
-use keymend_protocol::key::{EffectiveStatus, KeyDetails};
-use keymend_protocol::{KeyId, Namespace};
-use serde::Serialize;
 
 pub use self::key_list::KeyListArguments;
 use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::key_listing::list_resolved_keys;
-use crate::output::{Output, format_variant, print_diagnostic};
 use crate::parsers::parse_period;
 
 /// The namespace of keys and permissions for which none is given.
@@ -39,20 +33,7 @@ pub enum Command {
     /// Create keys, and print their IDs
     Create(create::Arguments),
     /// Print the ID, namespace, scheme, public key and status of each key
-    List {
-        /// Only this namespace; required unless the client may read all namespaces
-        #[arg(long)]
-        namespace: Option<Namespace>,
-        /// Only this scheme
-        #[arg(long)]
-        scheme: Option<Scheme>,
-        /// Only this status: enabled, frozen, disabled, pending_destruction, destroyed, unrecoverable or undetermined
-        #[arg(long, value_parser = parse_status)]
-        status: Option<EffectiveStatus>,
-        /// Stop after this many keys
-        #[arg(long)]
-        limit: Option<usize>,
-    },
+    List(list::Arguments),
     /// Print a key's status, public key, addresses, holders and version
     Show(show::Arguments),
     /// Replace the shares of keys; their public keys do not change
@@ -89,9 +70,7 @@ impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Create(arguments) => arguments.run(context).await,
-            Self::List { namespace, scheme, status, limit } => {
-                print_keys(context, namespace, scheme, status, limit).await
-            }
+            Self::List(arguments) => arguments.run(context).await,
             Self::Show(arguments) => arguments.run(context).await,
             Self::Refresh(arguments) => arguments.run(context).await,
             Self::Disable(keys) => keys.set_status(context, false, |_| KeyStatus::Disabled).await,
@@ -148,78 +127,4 @@ impl StatusArguments {
             _ => Ok(()),
         }
     }
-}
-
-fn parse_status(text: &str) -> Result<EffectiveStatus> {
-    let status = serde_json::from_value(text.to_ascii_lowercase().replace('-', "_").into())?;
-    ensure!(
-        status != EffectiveStatus::Unknown,
-        "expected enabled, frozen, disabled, pending_destruction, destroyed, unrecoverable or undetermined"
-    );
-    Ok(status)
-}
-
-async fn print_keys(
-    context: &Context,
-    namespace: Option<Namespace>,
-    scheme: Option<Scheme>,
-    status: Option<EffectiveStatus>,
-    limit: Option<usize>,
-) -> Result<()> {
-    let mut remaining_count = limit.unwrap_or(usize::MAX);
-    let mut undetermined_count = 0;
-    let print_page = |keys: Vec<KeyDetails>| {
-        undetermined_count += keys.iter().filter(|key| key.is_undetermined()).count();
-        let mut lines = Vec::new();
-        let keys = keys
-            .iter()
-            .filter(|key| status.is_none_or(|status| key.status == status))
-            .filter(|key| scheme.is_none_or(|scheme| key.record.descriptor.scheme == scheme));
-        for key in keys.take(remaining_count) {
-            write_summary(context.output, &mut lines, key)?;
-            remaining_count -= 1;
-        }
-        io::stdout().write_all(&lines)?;
-        Ok(remaining_count > 0)
-    };
-    let result = list_resolved_keys(&context.create_client()?, namespace, print_page).await;
-    let unresolved_ids = result.map_err(|error| {
-        match error.downcast_ref().and_then(keymend_client::Error::get_code) {
-            Some(ErrorCode::PermissionDenied) if namespace.is_none() => {
-                error.context(format!("pass a namespace, as in --namespace {DEFAULT_NAMESPACE}"))
-            }
-            _ => error,
-        }
-    })?;
-    for key_id in &unresolved_ids {
-        print_diagnostic(format_args!("unresolved: {key_id}"));
-    }
-    let message = format!(
-        "{undetermined_count} keys are undetermined, and {} unresolved keys may exist without a verifiable certificate; see `keymend cluster status`",
-        unresolved_ids.len()
-    );
-    ensure!(undetermined_count == 0 && unresolved_ids.is_empty(), Failure::Incomplete(message));
-    Ok(())
-}
-
-#[derive(Serialize)]
-struct ListedKey {
-    #[serde(flatten)]
-    summary: KeySummaryBody,
-    status: EffectiveStatus,
-}
-
-fn write_summary(output: Output, writer: &mut impl Write, key: &KeyDetails) -> Result<()> {
-    let body = ListedKey { summary: KeySummaryBody::from(&*key.record), status: key.status };
-    let KeySummaryBody { key_id, public_key, descriptor } = &body.summary;
-    let status = format_variant(key.status);
-    let name = key.record.descriptor.get_name().map(|name| format!(" {name}")).unwrap_or_default();
-    output.write_result(
-        writer,
-        &body,
-        format_args!(
-            "{key_id} {} {} {public_key} {status}{name}",
-            descriptor.namespace, descriptor.scheme
-        ),
-    )
 }

@@ -2,9 +2,55 @@
 
 use keymend_protocol::NodeId;
 
-use crate::support::{TIMEOUT, Workspace};
+use crate::support::{TIMEOUT, Workspace, wait_until};
 
 const PROGRESS_FILE: &str = "keymend-refresh.progress";
+
+/// Each batch would otherwise wait for the whole timeout, which is longer than any test may take.
+#[tokio::test(flavor = "multi_thread")]
+async fn bulk_refresh_does_not_wait_for_a_dead_holder() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(7).await;
+    workspace.run_command("key create --scheme ed25519 --count 60");
+    cluster.kill_node(NodeId(4)).await.unwrap();
+    let start = std::time::Instant::now();
+    let (output, message) = workspace.run_with_code(4, "key refresh --all --timeout 4m --json");
+    assert!(start.elapsed().as_secs() < 200, "{:?}", start.elapsed());
+    assert!(message.contains("node_id 4"), "{message}");
+    let report: serde_json::Value = serde_json::from_str(&output).unwrap();
+    let [refreshed, failed] = ["refreshed", "failed"].map(|name| report[name].as_u64().unwrap());
+    assert!(refreshed > 0 && failed > 0 && refreshed + failed == 60, "{report}");
+}
+
+/// The listing has several pages, and the interrupted run has recorded a cursor.
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_refresh_and_listing_continue_at_their_cursor() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.run_command("key create --scheme ed25519 --count 800 --timeout 4m");
+    let mut refresh =
+        workspace.build_command("key refresh --all --rate 150 --timeout 4m").spawn().unwrap();
+    let find_cursor = || {
+        let text = std::fs::read_to_string(workspace.get_path(PROGRESS_FILE)).ok()?;
+        text.lines()
+            .find_map(|line| Some(line.strip_prefix("cursor ")?.strip_suffix('.')?.to_owned()))
+    };
+    wait_until("the first page is refreshed", || find_cursor().is_some());
+    refresh.kill().unwrap();
+    refresh.wait().unwrap();
+    let (all, rest) = (
+        workspace.run_command("key list"),
+        workspace.run_command(&format!("key list --cursor {}", find_cursor().unwrap())),
+    );
+    assert!(all.ends_with(&rest) && (1..800).contains(&rest.lines().count()), "{rest}");
+
+    let report = workspace.run_json("key refresh --all --resume --timeout 4m");
+    let [refreshed, skipped] = ["refreshed", "skipped"].map(|name| report[name].as_u64().unwrap());
+    assert!(refreshed > 0 && skipped > 0 && refreshed + skipped == 800, "{report}");
+    for line in all.lines().step_by(40) {
+        assert_ne!(workspace.run_json(&format!("key show {}", &line[..80]))["version"], 1);
+    }
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn resumed_refresh_skips_no_key_of_another_run() {

@@ -1,0 +1,32 @@
+# Many clients
+
+**Problem.** Nobody had run more than a few hundred clients. Two scenarios now do: `many-clients` has 1,000 active credentials of 10,000, and in `connection-burst`, 1,000 SDK instances dial 12 nodes at once.
+
+## Connections
+
+The burst collapsed. On 8 shared cores the median was 17 s, and a quarter of the requests failed. On 32 cores the harness ran out of its file descriptors. By the code, three things fed each other:
+
+- All handshakes of one address shared a twelfth of the event loop, in the order of arrival. So no connection finished before every other had begun.
+- The SDK started another handshake every 300 ms, and another for each state download, while the first ones were still queued.
+- The node then ran those handshakes for clients that had given up.
+
+| Change | Why |
+|---|---|
+| Handshakes on their own thread, with half of it | They no longer compete with signing for the loop's budget |
+| One new connection per address waits for a turn at a time | A started connection finishes first |
+| No key exchange for a socket that its peer has closed | A pause leaves a backlog of those |
+| The SDK shares one dial, and waits 1, 2 and 3 s for a host that has accepted the socket | The kernel's answer shows that the path works. A host that does not answer is still dialed every 300 ms |
+| A connection beyond the limit gets `overloaded` | It used to wait in the backlog until its client's timeout |
+
+The changes were measured only together, on a 32-core EPYC without IFMA, in 3 runs. No request failed. Those of the first 2 s took at most 1.2 to 1.3 s, and all others, also of the
+client that was already connected and during a node's restart, at most 119 to 143 ms.
+
+**A wrong guess.** The first run after these changes collapsed as before, on the 8 cores. The harness had not synced the state that it gave its instances, and a profile showed them downloading it. A fleet with
+outdated cluster files does the same, so that case is **not shown to work**. The first run above had that fault too, but the one on 32 cores did not.
+
+## Key tables
+
+The cache of 256 tables evicted the smallest key, and built each table on the event loop. Least recently used would thrash likewise above its size. A table now needs 8 valid signatures and a free
+slot of 1,024, is built where the signature is verified, and yields only to a key that is 4 times as busy. The others are verified without one. The HTTP handlers share that cache, so a change of the cluster state no longer empties theirs.
+
+In one run each of `many-clients` on that machine, a signature cost the nodes 8.6 ms before and 4.8 ms after, and 76,040 and 18,346 of 79,750 requests were late. The first late one moved from 0.6 s to the node's replacement at 12 s.
