@@ -101,6 +101,8 @@ pub(crate) struct Prediction {
     pub(crate) response_time: Duration,
     /// The median of the recent probes. It is at most `response_time`.
     pub(crate) usual_response_time: Duration,
+    /// The time since the latest answer to anything, or zero without one.
+    pub(crate) answer_age: Duration,
     /// Whether `response_time` needs a new sample.
     pub(crate) is_outdated: bool,
     pub(crate) in_flight_count: u32,
@@ -160,6 +162,7 @@ impl Health {
             reachability: self.get_reachability(now),
             response_time,
             usual_response_time,
+            answer_age: self.last_answer.map_or(Duration::ZERO, |answered| now - answered),
             // A client connects to a node only when it needs it.
             is_outdated: self.last_answer.is_some() && self.response_time.needs_probe(now, max_age),
             in_flight_count: self.in_flight_count,
@@ -227,7 +230,7 @@ impl Endpoint {
     pub(crate) fn predict_response(self: &Arc<Self>, now: Instant) -> Prediction {
         let mut health = self.health.lock();
         let prediction = health.predict_response(now);
-        let is_idle = health.last_answer.is_some_and(|answered| now - answered > PENALTY_DURATION);
+        let is_idle = prediction.answer_age > PENALTY_DURATION;
         if prediction.reachability != Reachability::Responsive
             || (is_idle && prediction.is_warming_up)
         {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keymend_types::Seed;
 use keymend_types::decision::HedgeBudget;
 use keymend_types::delegation::DelegationBudget;
 use keymend_types::response_time::ResponseTime;
@@ -23,8 +22,6 @@ pub(crate) struct Pacing {
     pub(crate) budget: DelegationBudget,
     refilled_at: Instant,
     attempt_duration: ResponseTime<Instant>,
-    /// The latest successful attempt of a key, with its end, by the first byte of the key's seed.
-    key_durations: Vec<Option<(Seed, Duration, Instant)>>,
     waiting_permits: Arc<Semaphore>,
     late_permits: Arc<Semaphore>,
     next_log_at: Instant,
@@ -36,7 +33,6 @@ impl Pacing {
             budget: DelegationBudget::with_scale(BUDGET_SCALE),
             refilled_at: now,
             attempt_duration: ResponseTime::default(),
-            key_durations: vec![None; 256],
             waiting_permits: Arc::new(Semaphore::new(MAX_WAITING_COUNT)),
             late_permits: Arc::new(Semaphore::new(MAX_LATE_RETRY_COUNT)),
             next_log_at: now,
@@ -64,23 +60,9 @@ impl Pacing {
         is_due
     }
 
-    /// Like [`Self::get_attempt_duration`], with the queue at the signers of the key of `seed`. No
-    /// other coordinator avoids that queue, so a hedge would only lengthen it.
-    pub(crate) fn predict_key_duration(&self, now: Instant, seed: Option<Seed>) -> Duration {
-        let latest = seed.and_then(|seed| self.key_durations[usize::from(seed.0[0])]);
-        // A queue that is older than its own length has drained, unless later attempts show it.
-        let latest = latest.filter(|(latest_seed, duration, ended_at)| {
-            seed == Some(*latest_seed) && now - *ended_at < *duration
-        });
-        latest.map_or(Duration::ZERO, |(_, duration, _)| duration).max(self.get_attempt_duration())
-    }
-
-    /// Records the `duration` of a successful attempt for the key of `seed`.
-    pub(crate) fn record_duration(&mut self, now: Instant, seed: Option<Seed>, duration: Duration) {
+    /// Records the `duration` of a successful attempt.
+    pub(crate) fn record_duration(&mut self, now: Instant, duration: Duration) {
         self.attempt_duration.record_sample(now, duration);
-        if let Some(seed) = seed {
-            self.key_durations[usize::from(seed.0[0])] = Some((seed, duration, now));
-        }
     }
 
     /// S6: lets one more request wait for an overload to end, unless too many do.

@@ -48,7 +48,7 @@ impl Client {
     /// Returns the best responsive holder, from the newest layout if possible; otherwise any
     /// responsive node, which forwards; otherwise a holder that may have returned.
     pub(crate) fn select_route(&self, view: &View, query: Query, now: Instant) -> Option<Route> {
-        let usual_duration = self.shared.pacing.lock().predict_key_duration(now, query.seed);
+        let usual_duration = self.shared.pacing.lock().get_attempt_duration();
         let time = CallTime { age: query.age, latency_target: self.latency_target };
         let mut unresponsive_holder = None;
         for (placement, seed) in view.state.get_active_layouts().zip(query.seed.iter().cycle()) {

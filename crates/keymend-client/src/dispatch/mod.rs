@@ -115,8 +115,7 @@ impl Client {
         let mut next_check = started + CHECK_INTERVAL;
         while timer.is_hedged && next_check < deadline {
             sleep_until(next_check).await;
-            let (now, seed) = (Instant::now(), request.get_placement_seed());
-            let usual = self.shared.pacing.lock().predict_key_duration(now, seed);
+            let (now, usual) = (Instant::now(), self.shared.pacing.lock().get_attempt_duration());
             let (age, interval) = (now - started, timer.get_check_interval(now - started));
             let nodes = [endpoint.check_response(interval)];
             let (Hedge::Wait(wait), _) = timer.decide_hedge([age; 2], &nodes, [usual; 2]) else {
@@ -199,7 +198,10 @@ impl<'a> Dispatch<'a> {
         let wait = if self.is_uploading(best, now) {
             interval
         } else if self.timer.is_hedged {
-            self.hedge_attempts(&nodes, now).min(interval)
+            // The next check sends a probe when it is due, and not up to one `interval` later.
+            let probe_waits = nodes.iter().map(|node| interval.saturating_sub(node.answer_age));
+            let probe_wait = probe_waits.filter(|wait| !wait.is_zero()).min().unwrap_or(interval);
+            self.hedge_attempts(&nodes, now).min(probe_wait)
         } else {
             if best == Reachability::Unreachable {
                 self.results.clear();
@@ -235,14 +237,14 @@ impl<'a> Dispatch<'a> {
     fn hedge_attempts(&mut self, nodes: &[Prediction], now: Instant) -> Duration {
         let (age, elapsed) = (now - self.started, now - self.attempted_at);
         let seed = self.request.get_placement_seed();
-        let usual = self.client.shared.pacing.lock().predict_key_duration(now, seed);
+        let usual = self.client.shared.pacing.lock().get_attempt_duration();
         // A hedge may follow, and has no time to find a second faulty holder.
         let is_overdue = elapsed > usual * self.timer.batch_factor + 2 * CHECK_INTERVAL;
         if let Some(seed) = seed.filter(|_| is_overdue) {
             self.client.probe_holders(seed, self.client.latency_target / 3);
         }
         let route = self.select_route(now);
-        let fallback = route.as_ref().map_or(usual, |route| route.duration.max(usual));
+        let fallback = route.as_ref().map_or(usual, |route| route.duration);
         let (hedge, cause) = self.timer.decide_hedge([age, elapsed], nodes, [usual, fallback]);
         if let Hedge::Wait(wait) = hedge {
             return wait;
@@ -435,8 +437,7 @@ impl<'a> Dispatch<'a> {
             Ok(response) => {
                 if self.timer.is_hedged {
                     let mut pacing = self.client.shared.pacing.lock();
-                    let duration = (now - started) / self.timer.batch_factor;
-                    pacing.record_duration(now, self.request.get_placement_seed(), duration);
+                    pacing.record_duration(now, (now - started) / self.timer.batch_factor);
                     upload.inspect(|upload| upload.record_success(self.request, now - started));
                     pacing.budget.refund_token(cause);
                 }

@@ -17,11 +17,11 @@ async fn create_busy_client(cluster: &MockCluster) -> (Client, Vec<Reservation>)
     // No slowness hedge starts within a test.
     let client = cluster.create_client().with_latency_target(Duration::from_secs(200));
     assert_eq!(client.connect_all().await, []);
-    client.shared.pacing.lock().record_duration(
-        tokio::time::Instant::now(),
-        None,
-        Duration::from_secs(1),
-    );
+    client
+        .shared
+        .pacing
+        .lock()
+        .record_duration(tokio::time::Instant::now(), Duration::from_secs(1));
     let view = client.shared.cluster.get_view();
     let reservations = view.endpoints.values().cloned().map(Reservation::new).collect();
     (client, reservations)

@@ -94,10 +94,10 @@ async fn hedges_around_stalling_holders() {
     assert_signs(&cluster.create_client().sign(arguments).await.unwrap(), b"message");
 }
 
-/// S6: another coordinator would use the same signers, or wait in the same queue.
+/// S6: another coordinator would use the same signers.
 #[tokio::test(start_paused = true)]
 async fn hedges_a_responsive_holder_only_if_another_can_be_faster() {
-    for (stopped_count, key_duration_ms, expected_count) in [(1, 5, 2), (2, 5, 1), (1, 250, 1)] {
+    for (stopped_count, expected_count) in [(1, 2), (2, 1)] {
         let mut cluster = MockCluster::start().await;
         let (arguments, holders) = cluster.build_arguments(1, b"");
         for holder in &holders[..stopped_count] {
@@ -106,17 +106,8 @@ async fn hedges_a_responsive_holder_only_if_another_can_be_faster() {
         cluster.set_script(|_, _, _| Reply::Stall);
         let client = cluster.create_client().with_timeout(Duration::from_millis(200));
         client.connect_all().await;
-        for (seed, duration_ms) in [(None, 5), (Some(arguments.key_id.get_seed()), key_duration_ms)]
-        {
-            let duration = Duration::from_millis(duration_ms);
-            client.shared.pacing.lock().record_duration(Instant::now(), seed, duration);
-        }
         client.sign(arguments).await.unwrap_err();
-        assert_eq!(
-            cluster.get_log().len(),
-            expected_count,
-            "{stopped_count}, {key_duration_ms} ms"
-        );
+        assert_eq!(cluster.get_log().len(), expected_count, "{stopped_count} stopped holders");
     }
 }
 
