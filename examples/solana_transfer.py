@@ -16,13 +16,13 @@ from keymend import Client, Key
 
 
 def sign_transfer(
-    client: Client, key: Key, recipient: Pubkey, lamports: int, blockhash: Hash
+    client: Client, key: Key, recipient: Pubkey, lamports: int, blockhash: Hash, path: str = "m"
 ) -> VersionedTransaction:
-    """Return a signed transfer whose fee `key` pays."""
-    sender = Pubkey(key.derive_public_key())
+    """Return a signed transfer whose fee the child of `key` at `path` pays."""
+    sender = Pubkey(key.derive_public_key(path))
     instruction = transfer({"from_pubkey": sender, "to_pubkey": recipient, "lamports": lamports})
     message = Message.new_with_blockhash([instruction], sender, blockhash)
-    result = client.sign(key.key_id, message=bytes(message))
+    result = client.sign(key.key_id, message=bytes(message), derivation_path=path)
     return VersionedTransaction.populate(message, [Signature(result.signature)])
 
 

@@ -109,19 +109,22 @@ def test_bitcoin_core_accepts_taproot_spends_in_all_parities(wallet, path, merkl
         assert_spendable(wallet, key, address, path, merkle_root)
 
 
-def test_litesvm_executes_a_transfer(wallet):
-    chain, recipient = LiteSVM(), Pubkey.new_unique()
-    sender = Pubkey.from_string(show_key(wallet, wallet.ed25519_key)["addresses"]["solana"])
+@pytest.mark.parametrize("path", PATHS)
+def test_litesvm_executes_a_transfer(wallet, path):
+    chain, recipient, key = LiteSVM(), Pubkey.new_unique(), wallet.ed25519_key
+    addresses = show_key(wallet, key, "--derivation-path", path)["addresses"]
+    sender = Pubkey.from_string(addresses["solana"])
+    assert (bytes(sender) == key.group_public_key) == (path == "m")
     chain.airdrop(sender, 10**9)
     blockhash = chain.latest_blockhash()
-    signed = sign_transfer(wallet.client, wallet.ed25519_key, recipient, 10**7, blockhash)
-    other = sign_transfer(wallet.client, wallet.ed25519_key, recipient, 10**8, blockhash)
+    signed = sign_transfer(wallet.client, key, recipient, 10**7, blockhash, path)
+    other = sign_transfer(wallet.client, key, recipient, 10**8, blockhash, path)
     mismatched = VersionedTransaction.populate(other.message, signed.signatures)
     assert isinstance(chain.send_transaction(mismatched), FailedTransactionMetadata)
     assert isinstance(chain.send_transaction(signed), TransactionMetadata)
 
     response = wallet.gateway.create_client().sign(
-        KeyId=wallet.ed25519_key.key_id,
+        KeyId=f"{key.key_id}/{path}".removesuffix("/m"),
         Message=bytes(other.message),
         SigningAlgorithm="ED25519_SHA_512",
     )

@@ -311,7 +311,7 @@ def test_unusable_keys_are_refused(cluster, kms):
         (foreign_key.key_id, "NotFound"),
         ("arn:aws:s3:::bucket", "InvalidArn"),
         (f"{create_key(kms)}/m/44'", "Validation"),
-        (f"{create_key(kms, ED25519)}/m/0", "InvalidKeyUsage"),
+        (f"{create_key(kms, ED25519)}/m/0'", "Validation"),
         (taproot_key.key_id, "InvalidKeyUsage"),
     ]:
         assert capture_error(kms.describe_key, KeyId=key_id) == expected

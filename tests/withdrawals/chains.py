@@ -148,8 +148,8 @@ def hash_with_tag(tag, data):
 class Solana:
     """LiteSVM, in which `key` has 100 SOL and 1,000 tokens of `MINT`."""
 
-    def __init__(self, key):
-        self.runtime, self.owner = LiteSVM(), Pubkey(key.derive_public_key())
+    def __init__(self, key, path="m"):
+        self.runtime, self.owner = LiteSVM(), Pubkey(key.derive_public_key(path))
         self.source = get_associated_token_address(self.owner, MINT)
         self.runtime.airdrop(self.owner, 100 * 10**9)
         supply = 1000 * 10**TOKEN_DECIMALS

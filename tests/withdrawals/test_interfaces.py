@@ -99,6 +99,17 @@ def test_command_signs_for_two_solana_signers(custodian, sign_text, keys):
         assert VersionedTransaction.from_bytes(signed).verify_with_results() == expected
 
 
+def test_command_sweeps_two_solana_deposit_addresses(sign_text, keys):
+    payer, owner = Solana(keys[2], "m/0/1"), Solana(keys[2], "m/0/2").owner
+    payer.runtime.airdrop(owner, 10**9)
+    instruction = transfer({"from_pubkey": owner, "to_pubkey": payer.owner, "lamports": 10**9})
+    text = base64.encodebytes(payer.build_transaction(instruction)).decode()
+    options = ["--derivation-path=m/0/1", f"--account={keys[2].key_id}/m/0/2"]
+    signed = base64.b64decode(sign_text(keys[2], "--solana-transaction", text, *options))
+    payer.runtime.send_transaction(VersionedTransaction.from_bytes(signed))
+    assert payer.runtime.get_balance(payer.owner) > 100 * 10**9
+
+
 def test_command_signs_each_kind_of_bitcoin_input(sign_text, keys):
     ecdsa, taproot = Coin(keys[0], "m/0/5", 1000), Coin(keys[1], "m/0/6", 1000)
     ecdsa_key, taproot_key = ecdsa.derive_public_key(), taproot.derive_public_key()

@@ -1,7 +1,9 @@
-//! BIP-32 derivation and Taproot tweaks, applied at signing time.
+//! BIP-32 and BIP32-Ed25519 derivation and Taproot tweaks, applied at signing time.
 //!
 //! Shares stay as dealt. A derived key is `±Y + t·G` for the group key `Y` and a public scalar `t`,
 //! so a child key needs no storage and no repair.
+
+use std::array;
 
 use hmac::{Hmac, KeyInit, Mac};
 use ripemd::Ripemd160;
@@ -48,7 +50,7 @@ impl SigningTarget {
         self.point
     }
 
-    /// Returns the big-endian scalar `t`. For ECDSA, the derived point is `Y + t·G`.
+    /// Returns the scalar `t` in the curve's standard byte order. For ECDSA, the derived point is `Y + t·G`.
     pub const fn get_additive_tweak(&self) -> [u8; 32] {
         self.additive_tweak
     }
@@ -77,7 +79,7 @@ pub enum Tweak {
     TaprootMerkleRoot(#[serde(with = "serde_bytes")] [u8; 32]),
 }
 
-/// Applies the non-hardened BIP-32 `path`, and then `tweak`, to `public_key`.
+/// Applies the non-hardened `path`, and then `tweak`, to `public_key`.
 ///
 /// With an empty path and no tweak, `public_key` is validated only when the target is used.
 pub fn derive_target(
@@ -87,9 +89,6 @@ pub fn derive_target(
     path: &[u32],
     tweak: &Tweak,
 ) -> Result<SigningTarget> {
-    if scheme == Scheme::Ed25519 && !path.is_empty() {
-        return Err(Error::UnsupportedPath(scheme));
-    }
     if scheme != Scheme::Bip340 && *tweak != Tweak::None {
         return Err(Error::UnsupportedTweak(scheme));
     }
@@ -103,7 +102,7 @@ pub fn derive_target(
             additive_tweak: [0; 32],
         });
     }
-    dispatch!(const Secp256k1, G => {
+    dispatch!(scheme.get_curve(), G => {
         let mut key = TweakedKey::<G>::new(public_key)?;
         key.derive_path(chain_code, path)?;
         key.apply_taproot_tweak(tweak)?;
@@ -181,6 +180,26 @@ fn validate_path(path: &[u32]) -> Result<u8> {
     }
 }
 
+/// Returns the two halves of the HMAC-SHA512 of `parts`.
+fn compute_mac(chain_code: &[u8; 32], parts: &[&[u8]]) -> [[u8; 32]; 2] {
+    let mac = Hmac::<Sha512>::new_from_slice(chain_code).expect("HMAC takes any key size");
+    let output = parts.iter().fold(mac, Mac::chain_update).finalize().into_bytes();
+    let (halves, _) = output.as_chunks();
+    [halves[0], halves[1]]
+}
+
+/// Returns the little-endian tweak and the chain code of a child, by the public derivation of
+/// Khovratovich and Law, "BIP32-Ed25519", 2017.
+fn compute_ed25519_step(chain_code: &[u8; 32], parent: &PointBytes, index: u32) -> [[u8; 32]; 2] {
+    let [[mut offset, _], [_, child_chain_code]] = [2, 3].map(|tag| {
+        compute_mac(chain_code, &[&[tag], parent.as_slice(Curve::Ed25519), &index.to_le_bytes()])
+    });
+    // The tweak is 8 times the first 28 bytes, which is below the group order.
+    offset[28..].fill(0);
+    let get_carry = |position: usize| position.checked_sub(1).map_or(0, |lower| offset[lower] >> 5);
+    [array::from_fn(|position| offset[position] << 3 | get_carry(position)), child_chain_code]
+}
+
 /// The tweak context of BIP 445.
 pub(crate) struct TweakedKey<G: Group> {
     point: G::Point,
@@ -226,12 +245,14 @@ impl<G: Group> TweakedKey<G> {
     /// Moves to the descendant at `path`, and returns its chain code.
     fn derive_path(&mut self, chain_code: &[u8; 32], path: &[u32]) -> Result<[u8; 32]> {
         path.iter().try_fold(*chain_code, |chain_code, index| {
-            let mac = Hmac::<Sha512>::new_from_slice(&chain_code).expect("HMAC takes any key size");
-            let mac = mac.chain_update(self.encoding.0).chain_update(index.to_be_bytes());
-            let output = mac.finalize().into_bytes();
-            let (halves, _) = output.as_chunks();
-            self.apply_tweak(&halves[0], false)?;
-            Ok(halves[1])
+            let [tweak, child_chain_code] = match G::Scalar::CURVE {
+                Curve::Secp256k1 => {
+                    compute_mac(&chain_code, &[&self.encoding.0, &index.to_be_bytes()])
+                }
+                Curve::Ed25519 => compute_ed25519_step(&chain_code, &self.encoding, *index),
+            };
+            self.apply_tweak(&tweak, false)?;
+            Ok(child_chain_code)
         })
     }
 

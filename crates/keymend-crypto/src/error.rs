@@ -81,9 +81,6 @@ pub enum Error {
     /// A derivation path is longer than BIP-32 allows.
     #[error("derivation path has {0} indexes; the maximum is 255")]
     PathTooLong(usize),
-    /// The scheme has no key derivation.
-    #[error("scheme {0} does not support a derivation path")]
-    UnsupportedPath(Scheme),
     /// The scheme has no Taproot tweak.
     #[error("scheme {0} does not support a Taproot tweak; only bip340 does")]
     UnsupportedTweak(Scheme),

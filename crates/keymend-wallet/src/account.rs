@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result, reject_field};
 
-/// A key or one of its BIP-32 children. Its text form is `KEY_ID` or `KEY_ID/m/0/1`.
+/// A key or one of its children. Its text form is `KEY_ID` or `KEY_ID/m/0/1`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Account {

@@ -3,7 +3,7 @@
 export type Hex = `0x${string}`;
 export type Scheme = "ecdsa-secp256k1" | "bip340" | "ed25519";
 
-/** A key or one of its BIP-32 children: `KEY_ID` or `KEY_ID/m/0/1`. */
+/** A key or one of its children: `KEY_ID` or `KEY_ID/m/0/1`. */
 export type Account = string;
 
 export interface ClientOptions {
@@ -38,7 +38,7 @@ export interface SignRequest {
   message?: Uint8Array;
   /** A 32-byte hash that is not hashed again, for `ecdsa-secp256k1` and `bip340`. */
   digest?: Uint8Array;
-  /** Non-hardened BIP-32 indexes, such as `m/0/1`. */
+  /** Non-hardened indexes, such as `m/0/1`. */
   derivationPath?: string;
   tweak?: "none" | "taproot";
   merkleRoot?: Uint8Array;

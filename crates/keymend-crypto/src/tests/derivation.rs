@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use ed25519_bip32::{DerivationScheme, XPub};
 use k256::{
     ecdsa::signature::hazmat::{PrehashSigner, PrehashVerifier},
     schnorr,
@@ -43,13 +44,39 @@ fn sign_under_every_taproot_parity() {
     });
 }
 
+/// The crate ed25519-bip32 derives the key, and ed25519-dalek verifies the signature.
+#[test]
+fn sign_under_ed25519_children_of_an_independent_implementation() {
+    run_on_real_backends(|rng| {
+        for quorum in Quorum::ALL {
+            let key = SharedKey::create_random(Curve::Ed25519, rng);
+            let root = key.commitments.get_public_key().get_coordinate(Curve::Ed25519);
+            let mut expected = XPub::from_pk_and_chaincode(&root, &CHAIN_CODE);
+            let path = [0, 1, u32::from_le_bytes(generate_bytes(rng)) >> 1, (1 << 31) - 1, 256];
+            for (depth, index) in path.into_iter().enumerate() {
+                expected = expected.derive(DerivationScheme::V2, index).unwrap();
+                let target = key.derive_target(&path[..=depth], Tweak::None);
+                assert_eq!(target.get_public_key(), expected.public_key());
+                let signature = key.sign_message(&target, quorum, rng);
+                let verifier = ed25519_dalek::VerifyingKey::from_bytes(&expected.public_key());
+                verifier.unwrap().verify_strict(MESSAGE, &signature.into()).unwrap();
+                let parent = key.derive_target(&path[..depth], Tweak::None);
+                assert_eq!(
+                    verify_signature(&parent, MESSAGE, &signature),
+                    Err(Error::InvalidSignature)
+                );
+            }
+        }
+    });
+}
+
 #[test]
 fn reject_unsupported_derivation() {
     let point = PointBytes([0; 33]);
     let derive = |scheme, path: &[u32], tweak| {
         derive_target(scheme, &point, &CHAIN_CODE, path, &tweak).unwrap_err()
     };
-    assert_eq!(derive(Scheme::Ed25519, &[0], Tweak::None), Error::UnsupportedPath(Scheme::Ed25519));
+    assert_eq!(derive(Scheme::Ed25519, &[1 << 31], Tweak::None), Error::HardenedIndex(1 << 31));
     for scheme in [Scheme::Ed25519, Scheme::EcdsaSecp256k1] {
         assert_eq!(derive(scheme, &[], Tweak::TaprootKeyPath), Error::UnsupportedTweak(scheme));
     }

@@ -60,7 +60,7 @@ fn names_invalid_argument() {
             |arguments| arguments.payload = Payload::Message(vec![1; 32].into()),
             "field digest",
         ),
-        (Scheme::Ed25519, |arguments| arguments.derivation_path = vec![1], "derivation path"),
+        (Scheme::Ed25519, |arguments| arguments.derivation_path = vec![1 << 31], "is hardened"),
         (
             Scheme::Bip340,
             |arguments| arguments.derivation_path = vec![1 << 31],

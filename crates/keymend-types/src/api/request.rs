@@ -141,7 +141,7 @@ pub struct SignArguments {
     pub key_id: KeyId,
     /// What to sign.
     pub payload: Payload,
-    /// Non-hardened BIP-32 indexes.
+    /// Non-hardened indexes.
     pub derivation_path: Vec<u32>,
     /// Applied after the derivation.
     pub tweak: Tweak,

@@ -73,7 +73,7 @@ pub fn read_input(path: &Path, max_bytes: usize) -> io::Result<Bytes> {
 #[derive(Debug, Args)]
 #[group(id = "derivation")]
 pub struct DerivationArguments {
-    /// Non-hardened BIP-32 indexes, such as m/0/1
+    /// Non-hardened indexes, such as m/0/1
     // An unset shell variable must not select the root key.
     #[arg(long, value_parser = NonEmptyStringValueParser::new(), value_name = "PATH")]
     derivation_path: Option<String>,

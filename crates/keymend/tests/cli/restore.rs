@@ -419,6 +419,25 @@ async fn one_restore_brings_back_the_keys_of_lifted_layouts() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn another_cluster_signs_for_the_children_of_a_restored_ed25519_key() {
+    let new = Workspace::new();
+    let ((old, _old_cluster), _new_cluster) =
+        tokio::join!(Workspace::start_with_backup(5), new.start_cluster(5));
+    old.create_keys("--name deposits");
+    let child = "default/deposits --derivation-path m/0/7";
+    let [root_key, child_key] = ["default/deposits", child]
+        .map(|key| old.run_json(&format!("key show {key}"))["public_key"].clone());
+    assert_ne!(root_key, child_key);
+    old.export_keys();
+    new.restore_archive(&old);
+    let signature = new.run_command(&format!("sign {child} --message 00"));
+    new.run_command(&format!(
+        "verify --scheme ed25519 --public-key {} --signature {signature} --message 00",
+        child_key.as_str().unwrap()
+    ));
+}
+
 /// P10
 #[tokio::test(flavor = "multi_thread")]
 async fn second_plan_restricts_the_keys_that_an_outdated_copy_has_restored() {

@@ -38,7 +38,7 @@ class SignRequest:
         key_id: The key, as 80 hex digits.
         message: The whole message, for `ed25519` and `bip340`.
         digest: A 32-byte hash that is not hashed again, for `ecdsa-secp256k1` and `bip340`.
-        derivation_path: Non-hardened BIP-32 indexes, such as `m/0/1`.
+        derivation_path: Non-hardened indexes, such as `m/0/1`.
         tweak: Applied after the derivation; only for `bip340`.
         request_id: 32 hex digits, which the signers' audit logs record. The default is random.
     """
