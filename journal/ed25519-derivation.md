@@ -21,10 +21,12 @@ Let `Y` be the group key and `A = Y + t·G` a child. `t` is a public function of
 3. **A signature does not transfer to a relative.** `(R, z)` under `A` would become `(R, z + e·(t' - t))` under `A'` only if both had the same challenge `e`, and RFC 8032 hashes the key into it.
 4. **A forgery under any child gives the discrete logarithm of `Y`,** by subtracting the public `t` from the extracted one. The reduction answers a signing query for `A` with the root's shares, as in FROST's own proof, since a signer's response
    `d + ρ·e_i + e·λ·s` depends on `A` only through two hashes. No step needs `t` to be uniform or secret, so its 224 bits are enough. BIP 445 makes the same change on secp256k1.
-5. **Children are in the prime-order subgroup,** because `Y` is validated when it is decoded. The identity is refused.
+5. **Children are in the prime-order subgroup,** because `Y` is a sum of commitments whose cofactor was cleared, in a dealing and in an import. A child that is the identity is refused.
 
 The paper's conditions on the bits of the root scalar keep an unreduced private scalar compatible with ladder implementations. Shares and tweaks here are reduced modulo the group order, and only the public derivation is used, so they do not apply.
 To spend from a reconstructed backup without keymend, a tool must sign with the raw scalar `y + t`; the root key already has that need.
+
+A model review accepted the argument, and corrected the reason of step 5.
 
 ## Limits
 

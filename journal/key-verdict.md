@@ -60,6 +60,7 @@ The changes only add keys at risk, except for isolated nodes.
   Such nodes now count as heard if every inspected node has its shares or a finished round, and the unheard ones are no majority of a cell. Argument: by K4, each of them then has a task for every key with a row.
   The holders of an overlooked key that answer are all among them, so they all report it as missing, and the first rule counts it. If none answers, the 5 are still unheard.
   Dropping the condition of a majority would be weaker than before: in a cell of 7, 4 restored nodes outvote the row of a key whose fifth holder is the dead node.
+  A model review accepted it, with a residue: a key without a usable row is overlooked, as it was whenever no other key was unrecoverable.
 - `can-stop` and `cluster status` treat a node without any link like a dead one, unless a key could then have no holder that answers. A node that reported no counts while isolated was rejected:
   the last survivor of a cell cannot tell itself from such a node, and its counts raise the alert. The metrics instead label the counts of a node that reaches at most half of its cell, which also covers a cut zone.
   A separate metric was rejected, because existing alert rules would then miss the last survivor. Two nodes that lack only their own link still both count a key. One of them could defer to the other if peers reported their links,

@@ -11,10 +11,11 @@ use keymend_admin::{OperatorKey, find_replaced_client, get_unix_time_ms};
 use keymend_client::Client;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{ClusterState, Freeze, FreezeTarget, PolicyScope, SignedChange};
-use keymend_protocol::{ChangeDigest, KeyId, Namespace};
+use keymend_protocol::{ChangeDigest, Namespace};
 use serde_json::json;
 
 use super::client::select_unrevoked_clients;
+use super::key::reference::KeyReference;
 use super::policy::check_scope_exists;
 use crate::approval::{ApprovalArguments, submit_change};
 use crate::context::Context;
@@ -50,7 +51,10 @@ enum Command {
         client: String,
     },
     /// Stop signing with a key
-    Key { key_id: KeyId },
+    Key {
+        /// The key's ID. NAMESPACE/NAME also works, with a client that may read the key
+        key_id: KeyReference,
+    },
     /// Stop signing with the keys of a namespace
     Namespace { namespace: Namespace },
     /// Stop signing with any key
@@ -62,13 +66,16 @@ enum Command {
 }
 
 impl Arguments {
-    pub async fn run(self, context: &Context) -> Result<()> {
+    pub async fn run(mut self, context: &Context) -> Result<()> {
         if matches!(self.command, Command::List) {
             return context.list_from_state(|state| print_freezes(context, state)).await;
         }
         ensure!(self.reason.len() <= MAX_REASON_BYTES, "--reason exceeds {MAX_REASON_BYTES} bytes");
         let key_path = self.operator_key.as_ref().context("a freeze needs one --operator-key")?;
         let (key, mut changes) = (PrivateKey::load_operator_key(key_path)?, Vec::new());
+        if let Command::Key { key_id } = &mut self.command {
+            *key_id = KeyReference::Id(key_id.resolve_key_id(context).await?);
+        }
         // Opening a session waits for silent nodes, so the freeze goes to the others meanwhile. If
         // the cluster file is too old for that, only the session delivers one.
         if !self.offline {
@@ -103,7 +110,7 @@ impl Arguments {
                 .and(submit_change(context, &session, signed, std::slice::from_ref(&key)).await);
         }
         let scope = match self.command {
-            Command::Key { key_id } => PolicyScope::Key(key_id),
+            Command::Key { key_id: KeyReference::Id(key_id) } => PolicyScope::Key(key_id),
             Command::Namespace { namespace } => PolicyScope::Namespace(namespace),
             _ => return result,
         };
@@ -120,7 +127,8 @@ impl Arguments {
             Command::Client { client } => (select_unrevoked_clients(state, client)?.iter())
                 .map(|client| FreezeTarget::Client(client.public_key))
                 .collect(),
-            Command::Key { key_id } => vec![FreezeTarget::Key(*key_id)],
+            Command::Key { key_id: KeyReference::Id(key_id) } => vec![FreezeTarget::Key(*key_id)],
+            Command::Key { .. } => unreachable!("`run` has resolved the name"),
             Command::Namespace { namespace } => vec![FreezeTarget::Namespace(*namespace)],
             Command::Cluster => vec![FreezeTarget::Cluster],
             Command::Backup => vec![FreezeTarget::Backup],

@@ -5,11 +5,12 @@ use clap::{Args, Subcommand};
 use keymend_admin::Session;
 use keymend_admin::description::describe_scope;
 use keymend_crypto::identity::PublicKey;
+use keymend_protocol::Namespace;
 use keymend_protocol::api::{KeyPresence, MAX_COSIGNATURE_COUNT};
 use keymend_protocol::cluster::{ClusterState, CosignerSet, PolicyScope};
-use keymend_protocol::{KeyId, Namespace};
 use serde_json::json;
 
+use super::key::reference::KeyReference;
 use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::failure::Failure;
@@ -51,15 +52,17 @@ pub struct ScopeArguments {
     /// All present and future keys of this namespace
     #[arg(long)]
     namespace: Option<Namespace>,
-    /// One key, to which the policy of its namespace also applies
+    /// One key, by its ID or as NAMESPACE/NAME, to which the policy of its namespace also applies
     #[arg(long, value_name = "KEY_ID")]
-    key: Option<KeyId>,
+    key: Option<KeyReference>,
 }
 
 impl ScopeArguments {
-    fn into_scope(self) -> PolicyScope {
-        let scope = self.namespace.map(PolicyScope::Namespace).or(self.key.map(PolicyScope::Key));
-        scope.expect("clap requires --namespace or --key")
+    async fn resolve_scope(self, context: &Context) -> Result<PolicyScope> {
+        Ok(match self.key {
+            Some(reference) => PolicyScope::Key(reference.resolve_key_id(context).await?),
+            None => PolicyScope::Namespace(self.namespace.expect("clap requires one argument")),
+        })
     }
 }
 
@@ -68,14 +71,14 @@ impl Command {
         match self {
             Self::Set { scope, cosigner, threshold, approval } => {
                 let (scope, cosigners) =
-                    (scope.into_scope(), build_cosigner_set(cosigner, threshold)?);
+                    (scope.resolve_scope(context).await?, build_cosigner_set(cosigner, threshold)?);
                 let session = approval.open_session(context).await?;
                 check_scope_exists(context, &session, scope).await?;
                 let record = session.get_state().propose_policy(scope, Some(cosigners));
                 approval.apply_change(context, &session, session.build_change(vec![record])).await
             }
             Self::Remove { scope, approval } => {
-                let scope = scope.into_scope();
+                let scope = scope.resolve_scope(context).await?;
                 approval
                     .apply_records(context, |state| {
                         let message = format!("{} has no policy of its own", describe_scope(scope));

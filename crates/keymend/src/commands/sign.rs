@@ -19,7 +19,7 @@ use serde_json::json;
 use tokio::task::JoinError;
 
 use super::cosigner::read_prepared_batch;
-use super::key::reference::KeyReference;
+use super::key::reference::{KeyReference, resolve_key_ids};
 use super::payload::{DerivationArguments, PayloadArguments, parse_tweak_name, select_payload};
 use super::transaction::TransactionArguments;
 use crate::context::Context;
@@ -83,7 +83,12 @@ impl Arguments {
         }
         // The whole file is parsed before anything is signed.
         let rows = match (&self.batch, self.key_id) {
-            (Some(path), _) => read_table(path, &BATCH_SCHEMA, parse_row)?,
+            (Some(path), _) => {
+                let (references, builders): (Vec<_>, Vec<_>) =
+                    read_table(path, &BATCH_SCHEMA, parse_row)?.into_iter().unzip();
+                let key_ids = resolve_key_ids(context, &references).await?;
+                builders.into_iter().zip(key_ids).map(|(build, key_id)| build(key_id)).collect()
+            }
             (None, key_id) => {
                 let reference = key_id.expect("clap requires key_id, --batch or --prepared");
                 let (derivation_path, tweak) = self.derivation.parse_derivation()?;
@@ -202,18 +207,19 @@ async fn print_results(
     }
 }
 
-fn parse_row(row: &Row) -> Result<SignRow> {
+/// Returns the row's key, and a function that builds the row from that key's ID.
+fn parse_row(row: &Row) -> Result<(KeyReference, impl FnOnce(KeyId) -> SignRow + use<>)> {
     let merkle_root = row.parse_optional("merkle_root", parse_hex)?.map(Hex);
-    let arguments = SignArguments {
-        key_id: row.parse_required("key_id", str::parse::<KeyId>)?,
-        payload: select_payload(
-            row.parse_optional("message", parse_hex)?,
-            row.parse_optional("digest", parse_hex_array)?,
-        )?,
-        derivation_path: row
-            .parse_optional("derivation_path", parse_derivation_path)?
-            .unwrap_or_default(),
-        tweak: parse_tweak(row.parse_optional("tweak", parse_tweak_name)?, merkle_root.as_ref())?,
-    };
-    Ok(build_row(row.parse_optional("request_id", parse_request_id)?, arguments))
+    let reference = row.parse_required("key_id", str::parse)?;
+    let payload = select_payload(
+        row.parse_optional("message", parse_hex)?,
+        row.parse_optional("digest", parse_hex_array)?,
+    )?;
+    let derivation_path =
+        row.parse_optional("derivation_path", parse_derivation_path)?.unwrap_or_default();
+    let tweak = parse_tweak(row.parse_optional("tweak", parse_tweak_name)?, merkle_root.as_ref())?;
+    let request_id = row.parse_optional("request_id", parse_request_id)?;
+    Ok((reference, move |key_id| {
+        build_row(request_id, SignArguments { key_id, payload, derivation_path, tweak })
+    }))
 }

@@ -1,6 +1,7 @@
 //! The commands of a client.
 
 mod client_commands;
+mod names;
 mod refresh_progress;
 
 use std::collections::BTreeSet;

@@ -86,7 +86,9 @@ impl Arguments {
         let query = Query {
             arguments: self,
             state,
-            key_ids: self.keys.read_key_ids()?.into_iter().collect(),
+            key_ids: BTreeSet::from_iter(
+                context.run_until_interrupted(self.keys.read_key_ids(context))?,
+            ),
             clients: clients.transpose()?.unwrap_or_default(),
             has_client_name: self
                 .client

@@ -93,7 +93,7 @@ impl StatusArguments {
         is_destruction: bool,
         build_status: impl FnOnce(&mut ApprovalArguments) -> KeyStatus,
     ) -> Result<()> {
-        let key_ids = self.keys.read_key_ids()?;
+        let key_ids = self.keys.read_key_ids(context).await?;
         let session = self.approval.open_session(context).await?;
         let state = session.get_state();
         // A key with a status was confirmed when it got that status.

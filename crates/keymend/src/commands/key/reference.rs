@@ -1,12 +1,16 @@
 //! An argument that selects a key.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use keymend_types::key::KeyName;
 use keymend_types::{KeyId, Namespace, ParseError};
 
 use crate::context::Context;
+
+const MAX_CONCURRENT_LOOKUP_COUNT: usize = 64;
 
 /// A key ID, or `NAMESPACE/NAME`.
 #[derive(Clone, Debug)]
@@ -28,11 +32,33 @@ impl FromStr for KeyReference {
 
 impl KeyReference {
     pub async fn resolve_key_id(&self, context: &Context) -> Result<KeyId> {
-        Ok(match self {
-            Self::Id(key_id) => *key_id,
-            Self::Name(namespace, name) => {
-                context.create_client()?.get_key_by_name(*namespace, name).await?.record.key_id
-            }
-        })
+        Ok(resolve_key_ids(context, std::slice::from_ref(self)).await?[0])
     }
+}
+
+/// Returns the ID of each reference. Only names need the cluster, and the permission `read`.
+pub async fn resolve_key_ids(context: &Context, references: &[KeyReference]) -> Result<Vec<KeyId>> {
+    let names: BTreeSet<_> = (references.iter())
+        .filter_map(|reference| match reference {
+            KeyReference::Id(_) => None,
+            KeyReference::Name(namespace, name) => Some((*namespace, name)),
+        })
+        .collect();
+    let mut key_ids = BTreeMap::new();
+    if !names.is_empty() {
+        let client =
+            context.create_client().context("a key name needs a client; an ID does not")?;
+        let fetch_key_id = async |(namespace, name)| {
+            let key = client.get_key_by_name(namespace, name).await;
+            let key = key.with_context(|| format!("cannot look up {namespace}/{name}"))?;
+            anyhow::Ok(((namespace, name), key.record.key_id))
+        };
+        let lookups = stream::iter(names).map(fetch_key_id);
+        key_ids = lookups.buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT).try_collect().await?;
+    }
+    let get_key_id = |reference: &KeyReference| match reference {
+        KeyReference::Id(key_id) => *key_id,
+        KeyReference::Name(namespace, name) => key_ids[&(*namespace, name)],
+    };
+    Ok(references.iter().map(get_key_id).collect())
 }

@@ -39,7 +39,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (key_ids, path) = (self.keys.read_key_ids()?, &self.progress_file);
+        let (key_ids, path) = (self.keys.read_key_ids(context).await?, &self.progress_file);
         // Whatever ends this run from here on, no `--resume` may find an earlier run's keys.
         let file = key_ids.is_empty().then(|| ProgressFile::open(path, self.resume)).transpose();
         let file = file.with_context(|| format!("--progress-file {path:?}"))?;
