@@ -1,5 +1,7 @@
 # Hedging and reachability in the SDK
 
+[Measured response times](measured-response-times.md) have since replaced the timing rules below.
+
 ## Problem
 
 A paused or partitioned node keeps its connections open. With 40 ms between zones, ECDSA needs about 90 ms, and a request

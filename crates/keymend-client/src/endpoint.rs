@@ -36,7 +36,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(30);
 /// Applies until the first connection.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(25);
-/// How long a node stays less preferred after it has failed an attempt.
+/// How long a node stays less preferred after a retryable refusal or an invalid response.
 const PENALTY_DURATION: Duration = Duration::from_millis(250);
 /// How long a node stays less preferred after it was unreachable. It redials its peers within this time.
 const MIN_WARM_UP_DURATION: Duration = Duration::from_millis(1500);

@@ -441,11 +441,6 @@ impl<'a> Dispatch<'a> {
                     upload.inspect(|upload| upload.record_success(self.request, now - started));
                     pacing.budget.refund_token(cause);
                 }
-                // A node that withholds its answers must not keep attracting requests.
-                if cause == Cause::Slowness {
-                    let overtaken = self.in_flight.iter().filter(|open| open.started < started);
-                    overtaken.for_each(|open| open.node.0.apply_penalty());
-                }
                 return Ok(match response {
                     Response::Key(key) if self.request.item.operation.is_key_read() => {
                         self.count_vote(node_id, key, now).map(Response::Key)

@@ -1,0 +1,61 @@
+# Routing and hedging by measured response times
+
+## Problem
+
+With one zone 150 ms slow, the SDK kept sending that zone its share of the calls. It ranked nodes by their lifetime minimum round trip, and its hedge
+delay was a mean plus four deviations, which the slow responses raised. After 3 holders had refused a key as `overloaded`, it asked a fourth node, which forwarded
+to the same 3. The SDK, the forwarder and the planner each had their own estimates and margins.
+
+## Design
+
+- `response_time.rs`: a peer's response time is the median of 5 samples, or its latest sample or oldest unanswered request if that is longer. It never decays, so an avoided peer is probed.
+- `decision.rs`: take the cheapest timely plan, and hedge after a third of the slack.
+- `delegation.rs`: the SDK and the forwarder count a coordinator's rise in response time 3 times, and the wait at a responsive one half. That gives 42 ms after the probe, and 150 ms.
+
+The SDK samples probes, not signatures. A signature's duration says more about its key's signers than about its coordinator.
+
+## Measurements in virtual time
+
+`crates/keymend-sim/tests/sdk/gray_failures.rs`: 9 nodes, 2,000 calls in 2 s, 5 of 12 on one ECDSA key with 2 holders in a zone that fails for 1 s. The zones are 24 ms apart. The figures are
+late calls of one seed; a seed replays exactly, but differences below about 10 are chaos. With 2 ms between zones, the earlier SDK has no late call either.
+
+| 600 µs per job | Slow | Cut | Lossy | Cut from its peers only | Returns blank |
+|---|---|---|---|---|---|
+| Earlier SDK, earlier planner | 247 | 0 | 25 | 20 | 0 |
+| Predictor in the SDK, earlier planner | 124 | 0 | 1 | 12 | 0 |
+| The same with a draft of the new planner | 45 | 7 | 3 | 71 | 0 |
+| And probe delays below 20 ms ignored, and a duration per key | 9 | 4 | 16 | 26 | 0 |
+| And hedges of a responsive coordinator only beside 3 other healthy holders | 2 | 0 | 3 | 26 | 0 |
+
+Each rule was then disabled in turn:
+
+| 650 µs per job, draft planner | Slow | Cut | Lossy | Cut from its peers only | Decision |
+|---|---|---|---|---|---|
+| All rules | 4 | 2 | 8 | 44 | |
+| No check for 3 other healthy holders | 48 | 35 | 27 | 43 | Kept |
+| No duration per key | 4 | 2 | 7 | 31 | Deleted. It gained nothing at 1,200 and 1,400 µs either |
+| No probes of the other holders | 4 | 2 | 10 | 44 | Kept: a client with few calls does not otherwise know that 2 holders are down |
+| No penalty for an overtaken node | 4 | 2 | 1 | 49 | Deleted. In 4 further seeds, lossy fell from 32 to 19 in total, and cut from its peers rose from 102 to 145, through one seed. A lossy signer had healthy coordinators penalized |
+| No second node in the last hedge | 4 | 2 | 1 | 31 | Kept for 2 silent holders far away (S5), which these runs lack |
+
+## What failed
+
+- **The routing alone gained nothing on real processes.** `zone-faults-in-turn.toml` on a 32-core EPYC without IFMA, with the earlier planner and VOLE, 3 runs each: 7,977 to 14,395 late requests before, and 10,874 to 20,769 after. The machine was
+  saturated whenever a zone was out, and 2 of the 3 new runs stayed overloaded during the cut. The estimate that routing caused most late requests came from separate machines, and does not hold there.
+- **A blank holder looked fastest.** It answers probes at once, so under load the serving holders were not "timely", and it forwarded to them: 350 to 1,743 forwards, against 52 to 409. Holders that are warming up no longer set the baseline.
+- **The slack goes to zero for every call of an overload.** With a delay counted 3 times, 7 ms of jitter then caused 2 hedges. The 20 ms minimum now applies before the factor.
+- **Hedges of responsive coordinators were the amplifier.** At a fault's onset about 70 calls wait for their coordinator's own fallback, and the SDK sent 120 to 220 further attempts to the same 3 signers. I first blamed the planner, and
+  then a missing queue estimate. Counting attempts by their hints showed the cause.
+- The in-flight count as a queue in the predicted duration counts the queue twice, since measured durations include it. Not built.
+
+## Counts
+
+This is no reduction. The SDK's routing and hedging had 27 named constants and has 26; the forwarder keeps 4; the shared modules had 3 and have 9.
+
+Seven SDK rules are gone: the minimum round trip as a rank, the 8 samples of a distant node, the smoothed round trip, the hedge at a fixed silence, the global hedge delay, the penalty for an overtaken node, and the overload's own budget and cutoff.
+Seven are new: the selection by response time, probes of avoided nodes, the hedge by slack, probes of the other holders, the check for 3 other holders, no forwarding of a proved overload, and `retry_after_ms`.
+
+## Open
+
+- A zone that reaches the client but not its peers is found only after 150 ms. Its coordinators know earlier, and should refuse.
+- The three known issues of slow uplinks remain. A probe waits behind the uploads, so the predictor cannot tell a full uplink from a slow node.
