@@ -1,5 +1,7 @@
 //! A pool of threads that run jobs off the event loop.
 
+mod time_slice;
+
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
@@ -129,6 +131,10 @@ impl<J: Send + 'static, R: 'static> Shared<J, R> {
 
     fn run_thread(self: &Arc<Self>) {
         lower_thread_priority(self.options.nice_increment);
+        let is_background = self.options.nice_increment > 0;
+        if is_background {
+            time_slice::shorten_time_slice();
+        }
         let mut results = Vec::new();
         let mut batch_start = Instant::now();
         loop {
@@ -146,6 +152,9 @@ impl<J: Send + 'static, R: 'static> Shared<J, R> {
                     batch_start = now;
                 }
                 results.push((self.run_job)(job));
+                if is_background {
+                    time_slice::end_expired_time_slice();
+                }
             } else if !self.wait_for_activation(state) {
                 return;
             }
