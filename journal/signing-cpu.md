@@ -17,9 +17,9 @@ The table divides the event loop's 2,480 µs, from call graphs of 29,500 samples
 | HTTP/2, routing, JSON and the first check of the client | 12% |
 | The protocol's handlers | 12% |
 | TLS and the framing of peers | 8% |
-| The allocator, outside the rows above | 7% |
+| The allocator, outside the rows above | 6% |
 | Waking the audit thread | 3% |
-| The rest of the driver | 6% |
+| The rest of the driver | 7% |
 
 Outside the kernel, the allocator and the curve kernels, no function has 0.7%. Code runs cold: each message wakes a process on some idle core, for about 100 µs.
 So the options that act on all code at once were tried first.
@@ -40,6 +40,8 @@ The figures are µs per signature, each row in ascending order.
 | 3 | Thin LTO | 2,969; 3,078; 3,452 | |
 | 3 | Fat LTO, one codegen unit | 2,761; 2,796; 3,139 | As `--profile production` |
 | 3 | That, and the file's own pages collapsed into huge ones | 2,593; 2,654; 3,185 | Yes |
+| 4 | Thin LTO; two clusters, a later commit | 3,162; 3,180; 3,193 | |
+| 4 | That, and collapsed pages | 3,038; 3,060; 3,078 | Yes |
 
 In two runs of series 3, the host stalled all variants, and requests were late. The undisturbed run had 2,969, 2,796 and 2,593.
 

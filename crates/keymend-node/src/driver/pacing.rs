@@ -9,16 +9,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use keymend_protocol::Priority;
-use rustix::time::{ClockId, clock_gettime};
 
 /// The time constant of the busy shares. A burst much shorter than this causes no waiting.
 const SMOOTHING_TIME: Duration = Duration::from_millis(100);
-/// Reading the thread's CPU time is a system call, so the shares are updated only this often.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 /// The signing shares between which the write interval grows from zero to its maximum. Below them,
 /// a frame waits for about one handler, so a delay would cost more latency than it saves.
-const PACED_SIGNING_SHARES: Range<f32> = 0.45..0.75;
-/// The same for the busy share and background frames, for which only throughput matters.
+const PACED_SIGNING_SHARES: Range<f32> = 0.5..0.65;
+/// The same for the whole busy share and background frames, for which only throughput matters.
 const PACED_BUSY_SHARES: Range<f32> = 0.25..0.6;
 /// With [`MAX_WAKE_INTERVAL`], this stays below the time after which a peer counts as silent (S5).
 const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(10);
@@ -36,16 +33,15 @@ thread_local! {
     static BUSY_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-/// Measures the load of the thread, and derives the intervals from it.
+/// Measures the share of time in which the thread is not parked, and derives the intervals from it.
+///
+/// That is elapsed time, so it includes HTTP, and the wait for a core that something else occupies.
+/// CPU time alone would miss a saturated machine, which needs the pacing most.
+/// Background work has its own share, so that it never makes signing wait (R9).
 pub(super) struct Pacer {
     measured_at: Instant,
-    /// The thread's CPU time at `measured_at`. It is `None` in a runtime without the hooks.
-    cpu_time: Option<Duration>,
-    /// CPU time per elapsed time, with HTTP. It omits background work, which never makes signing wait
-    /// (R9), and the wait for a core, which has already let the inputs accumulate.
     signing_share: f32,
-    /// The share of time in which the thread is not parked.
-    busy_share: f32,
+    background_share: f32,
     /// The duration of the slices since `measured_at`.
     background_time: Duration,
 }
@@ -54,35 +50,24 @@ impl Pacer {
     pub fn new(now: Instant) -> Self {
         Self {
             measured_at: now,
-            cpu_time: None,
             signing_share: 0.0,
-            busy_share: 0.0,
+            background_share: 0.0,
             background_time: Duration::ZERO,
         }
     }
 
     /// Records a turn of the event loop that starts at `now`.
     pub fn record_turn(&mut self, now: Instant) {
-        if now - self.measured_at >= SAMPLE_INTERVAL && BUSY_SINCE.get().is_some() {
-            add_busy_time(now);
-            self.record_sample(now, get_thread_cpu_time(), BUSY_TIME.take());
-        }
-        let interval = self.get_wake_interval();
-        if !interval.is_zero() {
-            RESUME_AT.set(RESUME_AT.get().or(Some(now + interval)));
-        }
-    }
-
-    fn record_sample(&mut self, now: Instant, cpu_time: Duration, busy_time: Duration) {
+        add_busy_time(now);
         let elapsed = now - std::mem::replace(&mut self.measured_at, now);
         let update_share = |share: &mut f32, time: Duration| {
             *share = (SMOOTHING_TIME.as_secs_f32() * *share + time.as_secs_f32())
                 / (SMOOTHING_TIME + elapsed).as_secs_f32();
         };
-        let used_time = cpu_time - self.cpu_time.replace(cpu_time).unwrap_or(cpu_time);
         let background_time = std::mem::take(&mut self.background_time);
-        update_share(&mut self.busy_share, busy_time);
-        update_share(&mut self.signing_share, used_time.saturating_sub(background_time));
+        update_share(&mut self.background_share, background_time);
+        update_share(&mut self.signing_share, BUSY_TIME.take().saturating_sub(background_time));
+        RESUME_AT.set(RESUME_AT.get().or(Some(now + self.get_wake_interval())));
     }
 
     /// Records a slice of background work.
@@ -97,16 +82,15 @@ impl Pacer {
 
     /// Returns how long after a link's last write its small frames of `priority` wait.
     pub fn get_write_interval(&self, priority: Priority) -> Duration {
-        let signing_interval = scale_interval(PACED_SIGNING_SHARES, self.signing_share);
         match priority {
-            Priority::Signing => signing_interval,
+            Priority::Signing => scale_interval(PACED_SIGNING_SHARES, self.signing_share),
             Priority::Background => {
-                signing_interval.max(scale_interval(PACED_BUSY_SHARES, self.busy_share))
+                scale_interval(PACED_BUSY_SHARES, self.signing_share + self.background_share)
             }
         }
     }
 
-    /// Returns the recent share of time in which the thread ran other than background work.
+    /// Returns the recent share of time in which the thread was busy with other than background work.
     pub fn get_signing_share(&self) -> f32 {
         self.signing_share
     }
@@ -118,15 +102,10 @@ impl Pacer {
 }
 
 fn scale_interval(Range { start, end }: Range<f32>, share: f32) -> Duration {
-    if share <= start {
-        return Duration::ZERO;
-    }
-    let interval = MAX_WRITE_INTERVAL.mul_f32(((share - start) / (end - start)).min(1.0));
-    if interval < MIN_INTERVAL { Duration::ZERO } else { interval }
-}
-
-fn get_thread_cpu_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+    let level = ((share - start) / (end - start)).clamp(0.0, 1.0);
+    Some(MAX_WRITE_INTERVAL.mul_f32(level))
+        .filter(|interval| *interval >= MIN_INTERVAL)
+        .unwrap_or_default()
 }
 
 fn add_busy_time(now: Instant) {
@@ -154,49 +133,46 @@ pub(crate) fn record_wake_up() {
 mod tests {
     use super::*;
 
-    /// Simulates a thread that spends `signing_us` and `background_us` of each millisecond on a core,
-    /// and waits for one for `waiting_us`.
-    fn run_turns(pacer: &mut Pacer, turn_count: u32, times_us: [u64; 3]) {
-        let [signing_time, background_time, waiting_time] = times_us.map(Duration::from_micros);
+    /// Simulates a thread that spends `signing_us` and `background_us` of each millisecond.
+    fn run_turns(pacer: &mut Pacer, turn_count: u32, signing_us: u64, background_us: u64) {
         for _ in 0..turn_count {
-            let used_time = signing_time + background_time;
-            pacer.record_slice(background_time);
-            pacer.record_sample(
-                pacer.measured_at + Duration::from_millis(1),
-                pacer.cpu_time.unwrap_or_default() + used_time,
-                used_time + waiting_time,
-            );
+            let [start, slice_start, slice_end, now] =
+                [0, signing_us, signing_us + background_us, 1000]
+                    .map(|offset_us| pacer.measured_at + Duration::from_micros(offset_us));
+            BUSY_SINCE.set(Some(start));
+            pacer.record_slice(slice_end - slice_start);
+            add_busy_time(slice_end);
+            BUSY_SINCE.set(Some(now));
+            RESUME_AT.set(None);
+            pacer.record_turn(now);
         }
     }
 
     /// R9
     #[test]
     fn background_load_delays_only_background_frames() {
-        for times_us in [[100, 900, 0], [300, 0, 700]] {
-            let mut pacer = Pacer::new(Instant::now());
-            run_turns(&mut pacer, 1000, times_us);
-            assert_eq!(pacer.get_write_interval(Priority::Signing), Duration::ZERO);
-            assert_eq!(pacer.get_write_interval(Priority::Background), MAX_WRITE_INTERVAL);
-        }
+        let mut pacer = Pacer::new(Instant::now());
+        run_turns(&mut pacer, 1000, 100, 900);
+        assert_eq!(pacer.get_write_interval(Priority::Signing), Duration::ZERO);
+        assert_eq!(pacer.get_write_interval(Priority::Background), MAX_WRITE_INTERVAL);
     }
 
     #[test]
     fn intervals_grow_with_sustained_load_and_end_with_it() {
         let mut pacer = Pacer::new(Instant::now());
         for (turn_count, busy_us, expected_level) in [
-            (1000, 470, 0.0),
+            (1000, 505, 0.0),
             (1000, 200, 0.0),
             (5, 1000, 0.0),
-            (1000, 600, 0.5),
+            (1000, 575, 0.5),
             (1000, 1000, 1.0),
             (200, 0, 0.0),
         ] {
-            run_turns(&mut pacer, turn_count, [busy_us, 0, 0]);
+            run_turns(&mut pacer, turn_count, busy_us, 0);
             let interval = pacer.get_write_interval(Priority::Signing);
             let level = interval.div_duration_f32(MAX_WRITE_INTERVAL);
             assert!((level - expected_level).abs() <= expected_level / 100.0, "{busy_us}: {level}");
-            pacer.record_turn(pacer.measured_at);
-            let pause = RESUME_AT.take().map_or(Duration::ZERO, |time| time - pacer.measured_at);
+            let pause = RESUME_AT.get().unwrap() - pacer.measured_at;
             assert_eq!(pause, interval.min(MAX_WAKE_INTERVAL));
         }
     }
