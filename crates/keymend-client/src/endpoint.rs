@@ -340,7 +340,8 @@ impl Endpoint {
         let replaced = self.health.lock().get_open_connection();
         let connection = self.open_connection().await?;
         if let Some(replaced) = replaced.filter(|replaced| Arc::strong_count(replaced) > 1) {
-            tokio::spawn(close_dead_connection(replaced));
+            let probe_timeout = REDIAL_INTERVAL + replaced.handshake_duration;
+            tokio::spawn(close_dead_connection(replaced, Instant::now(), probe_timeout));
         }
         connection.send_request(request).await
     }
@@ -413,6 +414,11 @@ impl Endpoint {
             // The cluster state authenticates itself, so even this server may supply it.
             cluster.request_sync();
             cluster.fetch_changes(node_id, |request| connection.send_request(request)).await?;
+        }
+        // Handshakes have their own thread, so they succeed beside a busy event loop.
+        let is_replacement = self.health.lock().get_open_connection().is_some();
+        if is_replacement {
+            connection.send_request(HttpRequest::from_path("/livez")).await?;
         }
         // Under the lock, a concurrent merge either precedes this check or revalidates afterwards.
         let mut health = self.health.lock();
@@ -504,18 +510,23 @@ impl Endpoint {
             return Ok(());
         }
         self.open_connection().await?;
-        // The node looks responsive again, so nothing else would end an attempt on a dead connection.
-        connection.inspect(|replaced| replaced.close_when_stalled(started));
+        // A busy node or client can take as long for the old connection as it has for the new one.
+        if let Some(replaced) = connection {
+            tokio::spawn(close_dead_connection(replaced, started, started.elapsed()));
+        }
         Ok(())
     }
 }
 
 /// Fails the requests on a replaced `connection`, unless it answers a probe. Its node looks
 /// responsive again, so they would otherwise wait until their deadlines.
-async fn close_dead_connection(connection: Arc<Connection>) {
-    let started = Instant::now();
+async fn close_dead_connection(
+    connection: Arc<Connection>,
+    started: Instant,
+    probe_timeout: Duration,
+) {
     let probe = connection.send_request(HttpRequest::from_path("/livez"));
-    if timeout(REDIAL_INTERVAL + connection.handshake_duration, probe).await.is_err() {
+    if timeout(probe_timeout, probe).await.is_err() {
         connection.close_when_stalled(started);
     }
 }

@@ -78,3 +78,24 @@ async fn direct_request_closes_the_replaced_connection_only_if_it_is_dead() {
         assert_eq!(result.expect("the request should end").is_err(), is_dead);
     }
 }
+
+/// S6: the node finishes handshakes, but its event loop is behind for longer than a redial takes.
+#[tokio::test(start_paused = true)]
+async fn redial_beside_a_busy_event_loop_fails_no_request() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client();
+    let endpoint = client.shared.cluster.get_view().endpoints[&NodeId(1)].clone();
+    endpoint.ensure_connected().await.unwrap();
+    *cluster.shared.accepts_while_paused.lock() = true;
+    cluster.shared.set_paused(vec![NodeId(1)]);
+    let request = endpoint.send_request(HttpRequest::from_path("/livez"));
+    let resume_node = async {
+        endpoint.check_reachability(Duration::ZERO);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let is_connected = endpoint.is_connected();
+        cluster.shared.set_paused(Vec::new());
+        is_connected
+    };
+    let (result, is_connected) = tokio::join!(request, resume_node);
+    assert_eq!((result.map(drop), is_connected), (Ok(()), false));
+}

@@ -63,6 +63,8 @@ pub(super) struct Shared {
     pub(super) hints: Mutex<Vec<AttemptHint>>,
     /// Nodes that keep their connections open and answer nothing.
     pub(super) paused: Mutex<Vec<NodeId>>,
+    /// Whether a paused node still finishes handshakes, like one whose event loop is busy.
+    pub(super) accepts_while_paused: Mutex<bool>,
     resumption: Notify,
     /// The delay of every TLS handshake and every response.
     delay: Mutex<Option<Duration>>,
@@ -97,6 +99,7 @@ impl MockCluster {
             log: Mutex::default(),
             hints: Mutex::default(),
             paused: Mutex::default(),
+            accepts_while_paused: Mutex::default(),
             resumption: Notify::new(),
             delay: Mutex::default(),
             firewall_reset: Notify::new(),
@@ -184,7 +187,9 @@ impl MockCluster {
         self.servers.entry(node_id).or_default().spawn(async move {
             let mut connections = JoinSet::new();
             while let Some(socket) = listener.accept_socket().await {
-                shared.wait_until_resumed(node_id).await;
+                if !*shared.accepts_while_paused.lock() {
+                    shared.wait_until_resumed(node_id).await;
+                }
                 let (shared, server) = (shared.clone(), server.clone());
                 connections.spawn(async move {
                     shared.wait_for_link().await;
