@@ -24,9 +24,25 @@ client that was already connected and during a node's restart, at most 119 to 14
 **A wrong guess.** The first run after these changes collapsed as before, on the 8 cores. The harness had not synced the state that it gave its instances, and a profile showed them downloading it. A fleet with
 outdated cluster files does the same, so that case is **not shown to work**. The first run above had that fault too, but the one on 32 cores did not.
 
+## A redial beside a busy event loop
+
+Once handshakes had their own thread, a redial succeeded whenever the event loop was behind. The SDK then took the node for responsive, and closed the old connection with its requests.
+A replacement must now answer a probe first, and the old connection gets as long as the redial took for its own.
+
+With 150 concurrent batches of 400 rows, on 2 cores for the nodes and 2 for the clients, 30,195 and 28,239 of 60,000 rows had failed without `overloaded`, and both sampled errors were a broken pipe. Afterwards 14,895 and 16,278 did,
+and both samples were plain timeouts. The nodes then needed about 20 s of their 2 cores, twice the timeout, so the rest is a lack of CPU that the admission does not refuse in time.
+
 ## Key tables
 
 The cache of 256 tables evicted the smallest key, and built each table on the event loop. Least recently used would thrash likewise above its size. A table now needs 8 valid signatures and a free
 slot of 1,024, is built where the signature is verified, and yields only to a key that is 4 times as busy. The others are verified without one. The HTTP handlers share that cache, so a change of the cluster state no longer empties theirs.
 
 In one run each of `many-clients` on that machine, a signature cost the nodes 8.6 ms before and 4.8 ms after, and 76,040 and 18,346 of 79,750 requests were late. The first late one moved from 0.6 s to the node's replacement at 12 s.
+Afterwards, two costs per enrolled client were removed from the event loop: a map of all names in each status, and a copy of all keys at each change. The full scenario was not run again.
+A version with 12 nodes and 400 signatures/s, with an enrollment and a replacement, had no late request in one run, and a maximum of 132 ms.
+
+## Growth under load
+
+`scenarios/large/growth.toml` adds 48 nodes to 48. On the same machine, 133,382 of 144,101 requests were late in one run, from 0.4 s after the new processes started. The nodes used nearly all 32 cores,
+so this shows only that moves and the setups of a new cell do not yield to signing on a shared machine. No profile separates the two. From 12 to 16 nodes at 400/s, on 8 busy cores, 12 of 9,685 were late.
+The moves have a fixed rate per node. One that follows the delay of signatures, and that yields to a rebuild, should be tried first.
