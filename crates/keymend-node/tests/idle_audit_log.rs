@@ -45,6 +45,10 @@ async fn fault_of_the_store_tests_the_audit_log() {
     })
     .await;
     setrlimit(Resource::Fsize, original_limit).unwrap();
-    cluster.wait_for_status(faulty_node_id.unwrap(), |status| status.is_ready).await;
+    cluster
+        .wait_for_status(faulty_node_id.unwrap(), |status| {
+            status.is_ready && status.faults.is_empty()
+        })
+        .await;
     verify_node_log(faulty_node_id.unwrap()).unwrap();
 }

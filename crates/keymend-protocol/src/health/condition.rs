@@ -64,7 +64,8 @@ impl Health {
         self.announce_condition(context, reconciler);
     }
 
-    /// Returns whether this node has started, is not stopping and has no fault.
+    /// Returns whether this node has started, is not stopping and has no fault that prevents signing.
+    /// Slow disks can affect all nodes at once, and a load balancer must keep those that sign.
     ///
     /// The start is latched, because a peer that restarts or joins reopens setups and the recovery.
     pub(crate) fn is_ready(
@@ -77,7 +78,7 @@ impl Health {
             && !self.is_stopping
             && self.has_started(context, reconciler, signing)
             && !signing.has_startup_backlog(context)
-            && self.list_faults(context).is_empty()
+            && !self.list_faults(context).into_iter().any(NodeFault::prevents_signing)
     }
 
     /// Each key needs only 2 of its 4 other holders, so 2 peers cannot delay this.

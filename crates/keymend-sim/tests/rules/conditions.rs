@@ -18,12 +18,21 @@ fn list_unready_nodes(cluster: &Cluster, node_ids: &[NodeId]) -> Vec<NodeId> {
     node_ids.iter().copied().filter(is_unready).collect()
 }
 
-/// Checks that only `node_id` is not ready, and that `fault` is its only reason.
+fn list_unhealthy_nodes(cluster: &Cluster) -> Vec<NodeId> {
+    let has_problem =
+        |id: &NodeId| cluster.get_node(*id).get_status().describe_problems().is_some();
+    cluster.list_nodes().into_iter().filter(has_problem).collect()
+}
+
+/// Checks that `fault` of `node_id` is the cluster's only problem, and that the node stays ready if it
+/// can sign.
 #[track_caller]
 fn assert_sole_fault(cluster: &Cluster, node_id: NodeId, fault: NodeFault) {
-    assert_eq!(list_unready_nodes(cluster, &cluster.list_nodes()), [node_id]);
+    assert_eq!(list_unhealthy_nodes(cluster), [node_id]);
     let status = cluster.get_node(node_id).get_status();
-    assert_eq!(status.describe_unreadiness(), Some(fault.to_string()));
+    let prefix = if fault == NodeFault::WrongClock { "not ready:" } else { "signs, but" };
+    assert_eq!(status.describe_problems(), Some(format!("{prefix} {fault}")));
+    assert!(!status.is_ready_with_all_peers());
     assert!(!status.can_deal());
 }
 
@@ -51,8 +60,24 @@ fn full_disk_is_announced_until_a_probe_succeeds() {
 
     cluster.set_disk_full(full, false);
     cluster.run_for(2 * SECOND);
-    assert_eq!(list_unready_nodes(&cluster, &cluster.list_nodes()), []);
+    assert_eq!(list_unhealthy_nodes(&cluster), []);
     refresh_and_settle(&mut cluster, key_id);
+}
+
+#[test]
+fn nodes_stay_ready_while_all_disks_are_stalled() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    let timing = keymend_sim::AuditTiming { sync_time: 100 * SECOND, ..Default::default() };
+    for holder in holders {
+        cluster.set_disk_step_time(holder, 100 * SECOND);
+        cluster.set_audit_timing(holder, timing);
+    }
+    cluster.refresh_key(holders[0], key_id).unwrap_err();
+    cluster.sign_with_key(holders[0], &key).unwrap();
+    assert_continuous_readiness(&mut cluster, &holders, 5 * SECOND);
+    let faults = cluster.get_node(holders[0]).get_status().faults;
+    assert_eq!(faults, [NodeFault::StoreStalled, NodeFault::AuditStalled].into());
+    cluster.sign_with_key(holders[0], &key).unwrap();
 }
 
 /// No other write is due, because the failed creation left nothing on the node.
@@ -66,7 +91,7 @@ fn node_without_keys_recovers_from_a_full_disk() {
     assert_sole_fault(&cluster, NodeId(2), NodeFault::StoreFailing);
     cluster.set_disk_full(NodeId(2), false);
     cluster.run_for(2 * SECOND);
-    assert_eq!(list_unready_nodes(&cluster, &cluster.list_nodes()), []);
+    assert_eq!(list_unhealthy_nodes(&cluster), []);
 }
 
 #[test]
@@ -83,7 +108,7 @@ fn stalled_disk_is_announced_until_its_writes_finish() {
 
     cluster.set_disk_step_time(stalled, SECOND / 1000);
     cluster.run_for(100 * SECOND);
-    assert_eq!(list_unready_nodes(&cluster, &cluster.list_nodes()), []);
+    assert_eq!(list_unhealthy_nodes(&cluster), []);
     refresh_and_settle(&mut cluster, key_id);
 }
 
@@ -118,7 +143,7 @@ fn wrong_clock_is_announced_and_refuses_no_request_for_good() {
     assert_eq!(get_error_code(cluster.sign_with_key(skewed, &key)), Some(ErrorCode::Unavailable));
     cluster.set_clock_skew(skewed, 5000);
     cluster.run_for(3 * SECOND);
-    assert_eq!(list_unready_nodes(&cluster, &cluster.list_nodes()), []);
+    assert_eq!(list_unhealthy_nodes(&cluster), []);
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub struct NodeStatus {
     /// Whether the node serves requests.
     pub state: NodeState,
     /// Whether the node serves requests, has started with its settled shares, is not stopping and
-    /// has no fault. Its peers' faults do not affect this.
+    /// has no fault that prevents signing. Its peers' faults do not affect this.
     pub is_ready: bool,
     /// Whether the node has received a stop signal. It still serves, but counts as no key's holder.
     #[serde(default)]
@@ -140,11 +140,22 @@ impl NodeStatus {
             && !self.faults.iter().any(|fault| fault.prevents_signing())
     }
 
-    /// Returns whether the node is ready, and can sign in every scheme with every responsive peer.
+    /// Returns whether the node is ready, has no fault, and can sign in every scheme with every
+    /// responsive peer.
     pub fn is_ready_with_all_peers(&self) -> bool {
         self.is_ready
+            && self.faults.is_empty()
             && self.recovery.is_complete
             && self.peers.iter().all(|peer| peer.can_sign || !peer.is_responsive)
+    }
+
+    /// Returns why the node is not ready, or else its faults. Returns `None` if it is ready without any.
+    pub fn describe_problems(&self) -> Option<String> {
+        let faults = Vec::from_iter(self.faults.iter().map(NodeFault::to_string));
+        match self.describe_unreadiness() {
+            Some(reason) => Some(format!("not ready: {reason}")),
+            None => (!faults.is_empty()).then(|| format!("signs, but {}", faults.join(", and "))),
+        }
     }
 
     /// Returns why the node is not ready, or `None` if it is ready.
@@ -169,7 +180,7 @@ impl NodeStatus {
                 "recovery is incomplete: {pending} pending keys, {blocked} blocked keys, {} unheard peers",
                 unheard_peers.len()
             )),
-            NodeState::Serving if self.faults.is_empty() => {
+            NodeState::Serving if !self.faults.iter().any(|fault| fault.prevents_signing()) => {
                 Some("starting: ECDSA setups or queued requests remain".into())
             }
             NodeState::Serving => None,

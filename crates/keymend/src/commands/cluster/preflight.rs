@@ -82,7 +82,7 @@ fn check_readiness(cluster_status: &ClusterStatus) -> Result<String> {
     let unready =
         cluster_status.statuses.values().filter(|status| !status.is_ready_with_all_peers());
     let describe_node = |status: &NodeStatus| {
-        let reason = status.describe_unreadiness();
+        let reason = status.describe_unreadiness().or_else(|| status.describe_problems());
         format!(
             "node {} ({})",
             status.node_id,

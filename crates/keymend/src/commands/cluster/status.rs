@@ -230,8 +230,8 @@ fn find_problems(
     let (mut observers, mut round_trips) =
         (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
     for (node_id, status) in &cluster_status.statuses {
-        if let Some(reason) = status.describe_unreadiness() {
-            add_problem(*node_id, format!("not ready: {reason}"));
+        if let Some(problems) = status.describe_problems() {
+            add_problem(*node_id, problems);
         }
         if status.is_ready && status.recovery.is_catalog_unchecked {
             add_problem(*node_id, "has yet to compare its catalog with a majority".into());

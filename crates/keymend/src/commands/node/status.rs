@@ -187,9 +187,7 @@ impl fmt::Display for NodeReport {
                 format!(
                     "{}, {}",
                     format_variant(state),
-                    self.0
-                        .describe_unreadiness()
-                        .map_or("ready".into(), |reason| format!("not ready: {reason}"))
+                    self.0.describe_problems().unwrap_or("ready".into())
                 ),
             ),
             ("keys", format!("{} held, {} unsettled", keys.held, keys.unsettled)),
