@@ -2,14 +2,17 @@
 //! and delays its syncs, for `slow_disk`.
 //!
 //! It replaces functions of the C library, so it observes an unmodified executable below all of its
-//! abstractions. A write or a sync that bypasses these functions never counts as durable.
+//! abstractions. A write or a sync that bypasses these functions never counts as durable. A write
+//! to a file with `O_DSYNC` is a sync of its own bytes.
 
 #![allow(unsafe_code, reason = "the library exports and calls C functions")]
 
 mod durable_state;
+mod uring;
 
 use std::collections::BTreeMap;
 use std::ffi::{CStr, c_char, c_int, c_void};
+use std::io::{Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -40,6 +43,7 @@ struct Inode {
 
 unsafe extern "C" {
     fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
+    fn fcntl(descriptor: c_int, command: c_int, ...) -> c_int;
 }
 
 /// Declares `$variable` as the C library's own function `$name`.
@@ -68,8 +72,7 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
 
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(descriptor: c_int) -> c_int {
-    let delay_ms = env::var(DELAY_VARIABLE).ok().and_then(|text| text.parse().ok());
-    thread::sleep(Duration::from_millis(delay_ms.unwrap_or(0)));
+    wait_for_data_sync_delay();
     sync_inode(descriptor, *FDATASYNC)
 }
 
@@ -92,7 +95,11 @@ unsafe extern "C" fn pwrite64(
     length: usize,
     offset: i64,
 ) -> isize {
-    if length > 0 && *IS_RECORDING {
+    if is_synchronous(descriptor) {
+        // SAFETY: the caller passes `length` readable bytes.
+        let bytes = unsafe { slice::from_raw_parts(bytes.cast(), length) };
+        prepare_synchronous_write(descriptor, bytes, offset.cast_unsigned());
+    } else if length > 0 && *IS_RECORDING {
         // SAFETY: the caller passes `length` readable bytes.
         enforce_write_limit(unsafe { slice::from_raw_parts(bytes.cast(), length) });
     }
@@ -106,6 +113,34 @@ unsafe extern "C" fn pwrite64(
         lock_mutex(&inode.changed_ranges).get_or_insert_with(|| vec![WHOLE_FILE]).push(range);
     }
     result
+}
+
+fn is_synchronous(descriptor: c_int) -> bool {
+    const F_GETFL: c_int = 3;
+    const O_DSYNC: c_int = 0o10000;
+    // SAFETY: this command takes no argument.
+    let flags = unsafe { fcntl(descriptor, F_GETFL) };
+    flags >= 0 && flags & O_DSYNC != 0
+}
+
+/// Delays a write with `O_DSYNC`, and then records it. The process learns of its end only afterwards.
+fn prepare_synchronous_write(descriptor: c_int, bytes: &[u8], offset: u64) {
+    wait_for_data_sync_delay();
+    wait_for_sync_delay();
+    if *IS_RECORDING && let Ok(metadata) = fs::metadata(get_path(descriptor)) {
+        let mut options = fs::File::options();
+        let path = get_state_path().join(get_inode_name(&metadata));
+        let recording = options.write(true).create(true).open(path).and_then(|mut file| {
+            file.seek(SeekFrom::Start(offset))?;
+            file.write_all(bytes)
+        });
+        recording.expect("a power loss would discard synced data");
+    }
+}
+
+fn wait_for_data_sync_delay() {
+    let delay_ms = env::var(DELAY_VARIABLE).ok().and_then(|text| text.parse().ok());
+    thread::sleep(Duration::from_millis(delay_ms.unwrap_or(0)));
 }
 
 /// Blocks a write of share records that follows the limit, if the harness has set one.

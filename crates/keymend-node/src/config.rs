@@ -119,6 +119,8 @@ pub struct AuditConfig {
     pub expected_events_per_second: Option<u32>,
     /// What the node does while the volume is stalled.
     pub on_stall: Option<StallPolicy>,
+    /// With `false`, a thread writes the ring even where `io_uring` is permitted.
+    pub use_io_uring: Option<bool>,
 }
 
 impl AuditConfig {

@@ -50,6 +50,7 @@ async fn nothing_is_acknowledged_until_the_disk_works_again() {
             cluster.fetch_path(node_id, "/readyz").await.starts_with("HTTP/1.1 200")
         })
         .await;
+        cluster.wait_for_status(node_id, |status| status.faults.is_empty()).await;
     }
     let metrics = cluster.fetch_path(1, "/metrics").await;
     assert!(metrics.contains(r#"keymend_fault{fault="store_failing"} 0"#), "{metrics}");

@@ -11,10 +11,8 @@ use crate::api::{ErrorCode, RequestError, Response};
 use crate::cluster::SignedChange;
 use crate::encoding::hex_array;
 use crate::key::KeyEntry;
-use crate::message::{Frame, Message};
-use crate::route::{Answer, RouteMessage};
+use crate::message::Frame;
 use crate::schedule::JobResult;
-use crate::transfer::TransferOutput;
 use crate::{ChangeDigest, KeyId, NodeId, RecordDigest, RequestId};
 
 /// Identifies a connection. The driver never reuses one.
@@ -92,7 +90,7 @@ pub enum Action {
         /// The answer.
         result: Result<Response, RequestError>,
     },
-    /// Append to the audit log. If [`AuditEvent::is_release`] holds, write and sync the event at
+    /// Append to the audit log. If [`AuditEvent::is_awaited`] holds, write and sync the event at
     /// once, and report both to [`crate::Node::handle_audit_durable`].
     Audit(AuditEvent),
     /// D3: the next outputs go ahead of their audit events, which are overdue. Unless `is_written`,
@@ -112,29 +110,6 @@ pub enum Action {
     },
     /// The node is fenced (T2). Finish the pending writes and exit.
     Exit,
-}
-
-impl Action {
-    /// T4: returns whether this outputs a signature, a part of one or an exported dealing. It waits
-    /// for each earlier event for which [`AuditEvent::is_release`] holds.
-    pub(crate) fn is_release(&self) -> bool {
-        let response = match self {
-            Self::Respond { result: Ok(response), .. } => response,
-            Self::Send { frame, .. } => match &frame.message {
-                Message::Sign(message) => return message.is_release(),
-                Message::Route(RouteMessage::Answer {
-                    answer: Answer::Served(Ok(response)),
-                    ..
-                }) => response,
-                _ => return false,
-            },
-            _ => return false,
-        };
-        match response {
-            Response::Transfer(output) => matches!(**output, TransferOutput::Dealing(_)),
-            response => matches!(response, Response::Signature(_)),
-        }
-    }
 }
 
 /// The scheduling class of a job or a frame.
@@ -180,6 +155,17 @@ pub struct Completion {
 #[serde(tag = "event", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the fields are named after their types")]
 pub enum AuditEvent {
+    /// This node verified a signing request, and is about to release its part. An abort or a freeze can
+    /// still prevent that. A later [`Self::Signed`] with the request supersedes this event.
+    Authorized {
+        #[serde(with = "hex_array")]
+        client: PublicKey,
+        request_id: RequestId,
+        key_id: KeyId,
+        #[serde(with = "hex_array")]
+        item_hash: [u8; 32],
+        request: Box<crate::api::RequestEvidence>,
+    },
     /// This node released its part of a signature. `item_hash` covers the payload, path and tweak.
     Signed {
         #[serde(with = "hex_array")]
@@ -190,7 +176,7 @@ pub enum AuditEvent {
         #[serde(with = "hex_array")]
         item_hash: [u8; 32],
         signers: Vec<NodeId>,
-        /// Present on the first 3 signers, of which one is honest and one survives 2 lost disks.
+        /// Present on 3 of the signers, of which one is honest and one survives 2 lost disks.
         #[serde(skip_serializing_if = "Option::is_none")]
         request: Option<Box<crate::api::RequestEvidence>>,
     },
@@ -288,17 +274,17 @@ impl AuditEvent {
     /// Returns the account of an event that clients can cause without a bound.
     pub fn get_account(&self) -> Option<AuditAccount> {
         match self {
-            Self::Signed { client, .. } | Self::Exported { client, .. } => {
-                Some(AuditAccount::Client(*client))
-            }
+            Self::Authorized { client, .. }
+            | Self::Signed { client, .. }
+            | Self::Exported { client, .. } => Some(AuditAccount::Client(*client)),
             Self::Dealt { .. } | Self::VersionSettled { .. } => Some(AuditAccount::Dealings),
             _ => None,
         }
     }
 
-    /// Returns whether this records the output of a signature, a part of one or an exported dealing.
-    pub fn is_release(&self) -> bool {
-        matches!(self, Self::Signed { .. } | Self::Exported { .. })
+    /// Returns whether a signature, a part of one or an exported dealing waits for this event (T4).
+    pub fn is_awaited(&self) -> bool {
+        matches!(self, Self::Authorized { .. } | Self::Exported { .. })
     }
 
     /// Returns the event for the acceptance of `change`.

@@ -71,6 +71,11 @@ impl Cause {
         Self::new(compute_day_end(unix_ms), [&refresh.key_id.0, &refresh.origin.0])
     }
 
+    /// Returns the least cause that has not expired at `unix_ms`.
+    pub(crate) fn get_first_valid(unix_ms: u64) -> Self {
+        Self { expires_at_ms: unix_ms, digest: [0; 16] }
+    }
+
     fn new(expires_at_ms: u64, [first, second]: [&[u8]; 2]) -> Self {
         let mut digest = [0; 16];
         blake3::Hasher::new().update(first).update(second).finalize_xof().fill(&mut digest);
@@ -117,7 +122,8 @@ impl Source {
                 };
                 Some(Self::Alarm(discriminant(alarm), peer))
             }
-            AuditEvent::ChangeAccepted { .. }
+            AuditEvent::Authorized { .. }
+            | AuditEvent::ChangeAccepted { .. }
             | AuditEvent::RepairedRange { .. }
             | AuditEvent::Erased { .. }
             | AuditEvent::Summary { .. } => None,
@@ -211,8 +217,7 @@ impl AuditBudget {
 
     /// Frees the causes that no valid message can repeat at `unix_ms`.
     pub(crate) fn remove_expired_causes(&mut self, unix_ms: u64) {
-        let first_valid = Cause { expires_at_ms: unix_ms, digest: [0; 16] };
-        self.logged_causes = self.logged_causes.split_off(&first_valid);
+        self.logged_causes = self.logged_causes.split_off(&Cause::get_first_valid(unix_ms));
         self.logged_range_keys.retain(|(expires_at_ms, _), _| *expires_at_ms >= unix_ms);
     }
 }

@@ -59,6 +59,7 @@ pub(crate) struct Context {
     pub(crate) alarm_count: u64,
     pub(crate) last_alarm_at: Option<Instant>,
     pub(crate) audit_budget: AuditBudget,
+    pub(crate) releases: crate::releases::ReleaseQueue,
 
     pub(crate) actions: VecDeque<Action>,
     /// Messages from this node to itself, so that the state machines treat all holders alike.
@@ -113,6 +114,7 @@ impl Context {
             alarm_count: 0,
             last_alarm_at: None,
             audit_budget: AuditBudget::default(),
+            releases: crate::releases::ReleaseQueue::new(config.stall_policy),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
             timers: Timers::default(),
@@ -152,6 +154,9 @@ impl Context {
     /// Logs `event` if `cause` is new, and otherwise within the budget of its source.
     pub(crate) fn record_caused_event(&mut self, event: AuditEvent, cause: Option<Cause>) {
         let event = self.audit_budget.admit_event(event, cause, self.get_now());
+        if event.as_ref().is_some_and(AuditEvent::is_awaited) {
+            self.releases.count_event(self.get_now());
+        }
         self.actions.extend(event.map(Action::Audit));
     }
 
@@ -159,6 +164,7 @@ impl Context {
     pub(crate) fn flush_audit_summaries(&mut self, now: Option<Instant>) {
         self.actions.extend(self.audit_budget.take_summaries(now).into_iter().map(Action::Audit));
         self.audit_budget.remove_expired_causes(self.time.unix_ms);
+        self.releases.remove_expired_authorizations(self.time.unix_ms);
     }
 
     /// Counts `alarm` and logs it.

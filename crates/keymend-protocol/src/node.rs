@@ -29,7 +29,7 @@ use crate::list::Listings;
 use crate::message::{Frame, Message};
 use crate::reconcile::Reconciler;
 use crate::recovery_report::prepare_part;
-use crate::releases::{AuditProgress, ReleaseQueue, StallPolicy};
+use crate::releases::{AuditProgress, StallPolicy};
 use crate::report::NodeView;
 use crate::route::{self, AuthorizedRequest, Handler, Origin, Requester, Routes, Service};
 use crate::schedule::{JobResult, Timer};
@@ -73,7 +73,6 @@ pub struct Node {
     sweep: Sweep,
     erasures: Erasures,
     health: Health,
-    releases: ReleaseQueue,
     audit_witness: AuditWitness,
 }
 
@@ -99,7 +98,6 @@ impl Node {
             sweep: Sweep::default(),
             erasures: Erasures::default(),
             health: Health::default(),
-            releases: ReleaseQueue::new(config.stall_policy),
             audit_witness: AuditWitness::default(),
             context,
         };
@@ -138,7 +136,7 @@ impl Node {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self) {
         let now = self.context.get_now();
-        self.releases.release_outputs(now);
+        self.context.releases.release_outputs(now);
         while let Some(timer) = self.context.timers.pop_due_timer(now) {
             let Self { context, reconciler, .. } = self;
             match timer {
@@ -243,15 +241,14 @@ impl Node {
 
     #[inline]
     fn take_released_action(&mut self) -> Option<Action> {
-        if let Some(output) = self.releases.pop_output() {
-            return Some(output);
-        }
         loop {
+            if let Some(output) = self.context.releases.pop_output() {
+                return Some(output);
+            }
             let action = self.take_action()?;
-            if !self.releases.observe_action(&action, self.context.get_now()) {
+            if let Some(action) = self.context.releases.filter_action(action) {
                 return Some(action);
             }
-            self.releases.push_output(action);
         }
     }
 
@@ -391,10 +388,10 @@ impl Node {
     /// T4: ends the wait of each output whose audit events are durable by `progress`, or overdue.
     pub fn handle_audit_durable(&mut self, progress: AuditProgress) {
         let now = self.context.get_now();
-        if let Some(delay) = self.releases.record_progress(progress, now) {
+        if let Some(delay) = self.context.releases.record_progress(progress, now) {
             self.record_audit_delay(delay);
         }
-        self.releases.release_outputs(now);
+        self.context.releases.release_outputs(now);
     }
 
     /// S5: notes that the audit event of a release became durable after `delay`.
@@ -715,7 +712,6 @@ impl Node {
             erasures,
             health,
             audit_witness: _,
-            releases: _,
             catalog: _,
         } = self;
         NodeView {
@@ -742,7 +738,7 @@ impl Node {
     /// Returns when the first output that waits for the audit log is due. A driver that stops calls
     /// [`Self::handle_audit_durable`] until there is none.
     pub fn get_release_deadline(&self) -> Option<Instant> {
-        self.releases.get_deadline()
+        self.context.releases.get_deadline()
     }
 
     /// Returns the node's cluster state.

@@ -1,16 +1,21 @@
 //! Delays each signature, part of one and exported dealing until its audit event is durable, so that
 //! neither a kill nor a power loss can lose that event (T4).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::{ErrorCode, RequestError};
+use crate::api::{ErrorCode, RequestError, Response};
+use crate::audit_budget::Cause;
+use crate::message::Message;
+use crate::route::{Answer, RouteMessage};
+use crate::sign::AttemptId;
+use crate::transfer::TransferOutput;
 use crate::{Action, Instant};
 
-/// D3: once an event has been pending this long, nothing waits for it. A signature can wait at a signer
-/// and then at its coordinator, and must still take less than 300 ms.
+/// D3: once an event has been pending this long, nothing waits for it. A signature can wait in two
+/// attempts, and must still take less than 300 ms.
 pub const AUDIT_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 /// D3: once an event or an operation has been pending this long, the audit log is stalled.
 pub const AUDIT_STALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,7 +35,7 @@ pub enum StallPolicy {
     Refuse,
 }
 
-/// How many of a process's release events ([`crate::AuditEvent::is_release`]) have reached each stage.
+/// How many of a process's awaited events ([`crate::AuditEvent::is_awaited`]) have reached each stage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct AuditProgress {
     /// These survive a kill.
@@ -39,7 +44,7 @@ pub struct AuditProgress {
     pub durable_count: u64,
 }
 
-/// The outputs that wait for all release events before them.
+/// The outputs that wait for their events. The awaited events are numbered from 1, and 0 stands for none.
 #[derive(Default)]
 pub(crate) struct ReleaseQueue {
     policy: StallPolicy,
@@ -47,7 +52,13 @@ pub(crate) struct ReleaseQueue {
     progress: AuditProgress,
     /// The events that are not durable: for each time, the number of events recorded up to its end.
     batches: VecDeque<(u64, Instant)>,
-    /// Each output with the number of release events before it.
+    /// The number of the `authorized` event of each item that a client has signed.
+    authorizations: BTreeMap<Cause, u64>,
+    /// The event of each part that has yet to pass [`Self::filter_action`].
+    part_numbers: BTreeMap<AttemptId, u64>,
+    /// The latest event of a signature that this node has aggregated.
+    signature_number: u64,
+    /// Each output with the number of its event. Those that still wait are in ascending order.
     outputs: VecDeque<(u64, Action)>,
     /// This many of the first `outputs` have stopped waiting.
     due_count: usize,
@@ -58,22 +69,77 @@ impl ReleaseQueue {
         Self { policy, ..Self::default() }
     }
 
-    /// Counts `action` if it is a release event, and returns whether it must go to [`Self::push_output`].
+    /// Numbers an awaited event.
+    pub(crate) fn count_event(&mut self, now: Instant) {
+        self.recorded_count += 1;
+        self.batches.pop_back_if(|(_, time)| *time == now);
+        self.batches.push_back((self.recorded_count, now));
+    }
+
+    /// Returns the number of the event of `cause`, and whether that must be the next one recorded.
+    pub(crate) fn number_authorization(&mut self, cause: Cause) -> (u64, bool) {
+        let next_number = self.recorded_count + 1;
+        let number = *self.authorizations.entry(cause).or_insert(next_number);
+        (number, number == next_number)
+    }
+
+    /// Frees the causes that no valid message can repeat at `unix_ms`.
+    pub(crate) fn remove_expired_authorizations(&mut self, unix_ms: u64) {
+        self.authorizations = self.authorizations.split_off(&Cause::get_first_valid(unix_ms));
+        self.part_numbers.clear();
+    }
+
+    /// Makes this node's part of `attempt_id`, or for `None` its next signature, wait for event `number`.
+    pub(crate) fn require_event(&mut self, attempt_id: Option<AttemptId>, number: u64) {
+        let required = match attempt_id {
+            Some(attempt_id) => self.part_numbers.entry(attempt_id).or_default(),
+            None => &mut self.signature_number,
+        };
+        *required = number.max(*required);
+    }
+
+    /// Returns `action`, unless it has to wait.
     #[inline]
-    pub(crate) fn observe_action(&mut self, action: &Action, now: Instant) -> bool {
-        match action {
-            Action::Audit(event) if event.is_release() => {
-                self.recorded_count += 1;
-                self.batches.pop_back_if(|(_, time)| *time == now);
-                self.batches.push_back((self.recorded_count, now));
-                false
+    pub(crate) fn filter_action(&mut self, action: Action) -> Option<Action> {
+        let number = self.take_event_number(&action).unwrap_or(0);
+        if number <= self.progress.durable_count {
+            return Some(action);
+        }
+        self.push_output(number, action);
+        None
+    }
+
+    /// Returns the event that `action` needs, if that outputs a signature, a part or a dealing.
+    fn take_event_number(&mut self, action: &Action) -> Option<u64> {
+        let response = match action {
+            Action::Respond { result: Ok(response), .. } => response,
+            Action::Send { frame, .. } => match &frame.message {
+                Message::Sign(message) => {
+                    // A part that was delayed elsewhere waits for all events.
+                    let number = self.part_numbers.remove(&message.find_released_attempt()?);
+                    return Some(number.unwrap_or(self.recorded_count));
+                }
+                Message::Route(RouteMessage::Answer {
+                    answer: Answer::Served(Ok(response)),
+                    ..
+                }) => response,
+                _ => return None,
+            },
+            _ => return None,
+        };
+        match response {
+            Response::Signature(_) => Some(self.signature_number),
+            Response::Transfer(output) if matches!(**output, TransferOutput::Dealing(_)) => {
+                Some(self.recorded_count)
             }
-            action => !self.batches.is_empty() && action.is_release(),
+            _ => None,
         }
     }
 
-    pub(crate) fn push_output(&mut self, output: Action) {
-        self.outputs.push_back((self.recorded_count, output));
+    fn push_output(&mut self, number: u64, output: Action) {
+        let waiting = self.outputs.range(self.due_count..);
+        let later_count = waiting.rev().take_while(|(other, _)| *other > number).count();
+        self.outputs.insert(self.outputs.len() - later_count, (number, output));
     }
 
     /// Returns the next output that has stopped waiting.
@@ -150,10 +216,8 @@ impl ReleaseQueue {
 
 #[cfg(test)]
 mod tests {
-    use keymend_crypto::identity::PublicKey;
-
     use super::*;
-    use crate::{AuditEvent, KeyId, RecoverySetId, RequestHandle};
+    use crate::RequestHandle;
 
     /// Records one event for each count up to `recorded_count`, each followed by the response with
     /// that handle. Reports `[written_count, durable_count]`, and describes the delay and the outputs.
@@ -165,12 +229,9 @@ mod tests {
     ) -> (Option<u128>, String) {
         let now = Instant(time_ms * 1000);
         for count in queue.recorded_count + 1..=recorded_count {
-            let (client, key_id) = (PublicKey([0; 32]), KeyId([0; 40]));
-            let recovery_set = RecoverySetId(Default::default());
-            let event = AuditEvent::Exported { client, key_id, version: 1, recovery_set };
-            assert!(!queue.observe_action(&Action::Audit(event), now));
+            queue.count_event(now);
             let result = Err(RequestError::new(ErrorCode::Overloaded, "stands for a signature"));
-            queue.push_output(Action::Respond { handle: RequestHandle(count), result });
+            queue.push_output(count, Action::Respond { handle: RequestHandle(count), result });
         }
         let delay = queue.record_progress(AuditProgress { written_count, durable_count }, now);
         queue.release_outputs(now);

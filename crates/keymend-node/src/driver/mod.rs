@@ -222,7 +222,7 @@ impl Driver {
             }
             Event::FileChanged(path) => self.node.report_changed_file(path.display().to_string()),
             Event::ReleasesLogged => {
-                self.node.handle_audit_durable(self.services.audit.get_progress())
+                self.node.handle_audit_durable(self.services.audit.poll_progress())
             }
             Event::AuditCheckpointSynced(checkpoint) => {
                 self.node.announce_audit_checkpoint(&checkpoint)
@@ -284,7 +284,7 @@ impl Driver {
 
     /// Passes this turn's events to the audit thread, and executes the releases that need not wait.
     fn execute_releases(&mut self, now: Instant) {
-        self.node.handle_audit_durable(self.services.audit.get_progress());
+        self.node.handle_audit_durable(self.services.audit.poll_progress());
         self.execute_actions();
         self.services.audit.submit_events(now, AUDIT_WAIT_TIMEOUT);
     }

@@ -54,14 +54,14 @@ pub enum SignMessage {
 }
 
 impl SignMessage {
-    /// Returns whether this carries the sender's part of a signature.
-    pub(crate) fn is_release(&self) -> bool {
-        matches!(
-            self,
-            Self::FrostShare { .. }
-                | Self::EcdsaFragment { .. }
-                | Self::FiveHolder(FiveHolderMessage::Fragment { .. })
-        )
+    /// Returns the attempt, if this carries the sender's part of a signature.
+    pub(crate) fn find_released_attempt(&self) -> Option<AttemptId> {
+        match self {
+            Self::FrostShare { attempt_id, .. }
+            | Self::EcdsaFragment { attempt_id, .. }
+            | Self::FiveHolder(FiveHolderMessage::Fragment { attempt_id, .. }) => Some(*attempt_id),
+            _ => None,
+        }
     }
 
     /// Returns the scheduling class of the message's frame.

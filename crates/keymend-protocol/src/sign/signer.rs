@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use keymend_crypto::Scheme;
 use keymend_crypto::derivation::{SigningTarget, derive_target};
-use keymend_crypto::{Scheme, THRESHOLD};
 
 use super::interface::SignerSet;
 use super::scheme::Method;
@@ -134,28 +134,72 @@ impl Context {
         self.send_message(coordinator, SignMessage::Refusal { attempt_id, reason });
     }
 
-    /// Records `event`, which must precede the release of a part of a signature.
-    ///
-    /// The audit log can fail, and the cluster state can change, while a job computes the part.
+    /// Starts the sync that the release with the `signed` event would otherwise wait for. The caller
+    /// has verified `request`.
+    pub(super) fn record_authorization(&mut self, request: &Request, signed: &AuditEvent) {
+        if self.is_audit_available {
+            self.number_authorization(request, signed);
+        }
+    }
+
+    /// Records the `signed` event of the signature that this node is about to return.
     pub(super) fn record_release(
         &mut self,
         request: &Request,
         record: &KeyRecord,
-        mut event: AuditEvent,
+        signed: AuditEvent,
+    ) -> Result<(), RequestError> {
+        self.record_part(None, request, record, signed)
+    }
+
+    /// Records the `signed` event of the part that this node is about to send for `attempt_id`, or to
+    /// aggregate for `None`. If the event has the request, the output waits until that is durable.
+    ///
+    /// The audit log can fail, and the cluster state can change, while a job computes the part.
+    pub(super) fn record_part(
+        &mut self,
+        attempt_id: Option<AttemptId>,
+        request: &Request,
+        record: &KeyRecord,
+        signed: AuditEvent,
     ) -> Result<(), RequestError> {
         self.authorize_release(request, record)?;
         if !self.is_audit_available {
             let message = format!("node_id {} cannot write its audit log", self.id);
             return Err(RequestError::new(ErrorCode::Unavailable, message));
         }
-        let cause = match &mut event {
-            AuditEvent::Signed { item_hash, signers, request: evidence, .. } => {
-                evidence.take_if(|_| signers.iter().skip(THRESHOLD).any(|id| *id == self.id));
+        let number = self.number_authorization(request, &signed);
+        self.releases.require_event(attempt_id, number.unwrap_or(0));
+        let cause = match &signed {
+            AuditEvent::Signed { item_hash, request: evidence, .. } => {
                 Some(Cause::from_request(request, item_hash, evidence.is_some()))
             }
             _ => None,
         };
-        self.record_caused_event(event, cause);
+        self.record_caused_event(signed, cause);
         Ok(())
+    }
+
+    /// Logs the request of the `signed` event once per item, and returns the number of that event.
+    fn number_authorization(&mut self, request: &Request, signed: &AuditEvent) -> Option<u64> {
+        let &AuditEvent::Signed {
+            client,
+            request_id,
+            key_id,
+            item_hash,
+            request: Some(ref evidence),
+            ..
+        } = signed
+        else {
+            return None;
+        };
+        let cause = Cause::from_request(request, &item_hash, true);
+        let (number, is_new) = self.releases.number_authorization(cause);
+        if is_new {
+            let request = evidence.clone();
+            let event = AuditEvent::Authorized { client, request_id, key_id, item_hash, request };
+            self.record_caused_event(event, None);
+        }
+        Some(number)
     }
 }

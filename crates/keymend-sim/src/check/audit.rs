@@ -1,4 +1,4 @@
-//! T4: a signature that a client has is in the audit log of each of its signers.
+//! T4: a signature that a client has is in the audit logs of 3 of its signers.
 
 use std::time::Duration;
 
@@ -12,24 +12,27 @@ use crate::{Cluster, RareState};
 const MIN_STALL: Duration = Duration::from_millis(100);
 
 impl Checker {
-    /// Each signer of some attempt of `request_id` has a durable event. With [`StallPolicy::Sign`],
-    /// one whose volume stalled needs only an event that survives a kill.
+    /// Each signer of some attempt of `request_id` has recorded its release, and 3 of them have the
+    /// request in a durable event. With [`StallPolicy::Sign`], one whose volume stalled needs only an
+    /// event that survives a kill.
     pub(super) fn check_signature_logged(
         &mut self,
         cluster: &Cluster,
         request_id: RequestId,
     ) -> CheckResult {
-        let events: Vec<(&ReleaseEvent, &Vec<NodeId>)> = (cluster.get_release_events().iter())
-            .filter_map(|event| match &event.signature {
-                Some((logged_id, signers)) if *logged_id == request_id => Some((event, signers)),
-                _ => None,
-            })
+        let events: Vec<&ReleaseEvent> = (cluster.get_release_events().iter())
+            .filter(|event| event.request_id == Some(request_id))
             .collect();
+        let releases = cluster.get_signed_parts(request_id);
         let has_attempt = |is_safe: &dyn Fn(&ReleaseEvent) -> bool| {
-            let has_safe_event = |signer: &NodeId| {
-                events.iter().any(|(event, _)| event.node_id == *signer && is_safe(event))
+            let has_released = |signer: &NodeId| releases.iter().any(|(id, _)| id == signer);
+            let has_safe_event = |signer: &&NodeId| {
+                events.iter().any(|event| event.node_id == **signer && is_safe(event))
             };
-            events.iter().any(|(_, signers)| signers.iter().all(has_safe_event))
+            releases.iter().any(|(_, signers)| {
+                signers.iter().all(has_released)
+                    && signers.iter().filter(has_safe_event).count() >= 3
+            })
         };
         if has_attempt(&|event| event.is_durable) {
             return Ok(());
@@ -40,8 +43,7 @@ impl Checker {
             cluster.get_stall_policy() == StallPolicy::Sign
                 && has_attempt(&|event| event.is_durable || is_excused(event)),
             "T4",
-            "the client has the signature of request_id {request_id}, whose events are {:?}",
-            Vec::from_iter(events.iter().map(|(event, _)| event))
+            "the client has the signature of request_id {request_id}, whose events are {events:?} and {releases:?}"
         );
         Ok(())
     }

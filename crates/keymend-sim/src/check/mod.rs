@@ -190,6 +190,9 @@ impl Checker {
                     "node_id {node_id} signed with version {version} of key_id {key_id} before it was durable"
                 );
             }
+            AuditEvent::Authorized { item_hash, .. } => {
+                self.check_signed_item(node_id, item_hash)?
+            }
             AuditEvent::RepairedRange { .. } => self.coverage.mark(RareState::RangeRepaired),
             AuditEvent::Repaired { .. } => self.coverage.mark(RareState::ShareRepaired),
             AuditEvent::Erased { .. } => self.coverage.mark(RareState::KeyMovedAway),

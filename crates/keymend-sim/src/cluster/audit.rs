@@ -24,8 +24,8 @@ pub struct AuditTiming {
 #[derive(Debug)]
 pub(crate) struct ReleaseEvent {
     pub(crate) node_id: NodeId,
-    /// The request and the signers of a signature. An export has none.
-    pub(crate) signature: Option<(RequestId, Vec<NodeId>)>,
+    /// The request of a signature. An export has none.
+    pub(crate) request_id: Option<RequestId>,
     recorded_at: Duration,
     /// Whether it is written, or copied to a file in memory.
     pub(crate) survives_kill: bool,
@@ -71,21 +71,30 @@ impl Cluster {
         &self.release_events
     }
 
+    /// Returns the node and the signers of each `signed` event of `request_id`.
+    pub(crate) fn get_signed_parts(&self, request_id: RequestId) -> &[(NodeId, Vec<NodeId>)] {
+        self.signed_parts.get(&request_id).map_or(&[], Vec::as_slice)
+    }
+
     pub(crate) fn get_stall_policy(&self) -> StallPolicy {
         self.options.stall_policy
     }
 
     /// Queues `event` for the volume, if outputs wait for it.
     pub(super) fn queue_audit_event(&mut self, process: &mut Process, event: &AuditEvent) {
-        let signature = match event {
-            AuditEvent::Signed { request_id, signers, .. } => Some((*request_id, signers.clone())),
-            event if event.is_release() => None,
+        let request_id = match event {
+            AuditEvent::Authorized { request_id, .. } => Some(*request_id),
+            AuditEvent::Signed { request_id, signers, .. } => {
+                let part = (self.get_machine_node_id(process.machine_id), signers.clone());
+                return self.signed_parts.entry(*request_id).or_default().push(part);
+            }
+            event if event.is_awaited() => None,
             _ => return,
         };
         process.audit.event_indexes.push(self.release_events.len());
         self.release_events.push(ReleaseEvent {
             node_id: self.get_machine_node_id(process.machine_id),
-            signature,
+            request_id,
             recorded_at: self.get_time(),
             survives_kill: false,
             is_durable: false,

@@ -124,6 +124,7 @@ pub struct Cluster {
     clients: client::Clients,
     operators: operator::Operators,
     release_events: Vec<ReleaseEvent>,
+    signed_parts: BTreeMap<keymend_protocol::RequestId, Vec<(NodeId, Vec<NodeId>)>>,
     recording: Option<observation::Recording>,
     generations: generation::Generations,
 }
@@ -142,6 +143,7 @@ impl Cluster {
             clients: client::Clients::new(&mut rng),
             operators: operator::Operators::new(&mut rng, options.has_old_genesis),
             release_events: Vec::new(),
+            signed_parts: BTreeMap::new(),
             recording: None,
             generations: generation::Generations::default(),
             options,

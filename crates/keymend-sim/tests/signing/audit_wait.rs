@@ -42,6 +42,28 @@ fn signature_waits_for_the_sync_of_the_coordinator_and_of_each_other_signer() {
     }
 }
 
+#[test]
+fn signature_waits_for_one_sync_if_all_volumes_are_slow() {
+    for scheme in Scheme::ALL {
+        let (mut cluster, key) = start_with_key(scheme, StallPolicy::Sign);
+        slow_volumes(&mut cluster, &[1, 2, 3, 4, 5], [0, 40]);
+        let latency_ms = measure_signing(&mut cluster, &key).unwrap();
+        assert!((40..45).contains(&latency_ms), "{scheme}: {latency_ms} ms");
+    }
+}
+
+#[test]
+fn five_holders_wait_for_the_three_fastest_volumes() {
+    for slow_nodes in [&[1, 2][..], &[2, 3], &[4, 5], &[1, 3, 5]] {
+        let (mut cluster, key) = start_with_key(Scheme::EcdsaSecp256k1, StallPolicy::Sign);
+        slow_volumes(&mut cluster, slow_nodes, [0, 10]);
+        let latencies_ms = [(); 30].map(|()| measure_signing(&mut cluster, &key).unwrap());
+        let slow_count = latencies_ms[10..].iter().filter(|latency_ms| **latency_ms >= 10).count();
+        let expected = if slow_nodes.len() > 2 { 20..=20 } else { 0..=2 };
+        assert!(expected.contains(&slow_count), "{slow_nodes:?}: {latencies_ms:?}");
+    }
+}
+
 /// P4
 #[test]
 fn stalled_volumes_delay_only_the_first_signature_and_are_announced() {

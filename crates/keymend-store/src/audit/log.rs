@@ -1,14 +1,18 @@
 //! The writer of the audit log.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use super::files::scan_directory;
-use super::line::{CHECKPOINT_KIND, ChainHead, Checkpoint, EVENT_KIND};
+use super::line::{
+    CHECKPOINT_KIND, ChainHead, Checkpoint, EVENT_KIND, Line, RESTART_KIND, RestartBody,
+    encode_body,
+};
 use super::open_file::OpenFile;
-use super::{AuditFile, SyncJob, count_free_bytes, list_log_files};
+use super::{AuditFile, SyncJob, count_free_bytes, list_log_files, read_ring_events};
 use crate::StoreError;
 use crate::directory_lock::DirectoryLock;
 use crate::error::IoContext;
@@ -137,6 +141,30 @@ impl AuditLog {
         Ok(())
     }
 
+    /// Appends the events in the ring of an earlier process that the open file lacks, and returns their
+    /// number. The ring may be removed after the next sync.
+    pub fn replay_ring(&mut self) -> Result<usize, StoreError> {
+        let mut events = read_ring_events(&self.directory)?;
+        if events.is_empty() {
+            return Ok(0);
+        }
+        let OpenFile { content, name, .. } = &self.current_file;
+        let content = content.restore_content().add_context("restore", &name.plain_path)?;
+        let lines = content.split(|byte| *byte == b'\n').filter_map(Line::parse);
+        let logged_events: HashSet<_> = lines.map(|line| line.body).collect();
+        events.retain(|event| {
+            !logged_events.contains(event.as_str()) && is_single_line_object(event.as_bytes())
+        });
+        if !events.is_empty() {
+            // No signature covered the ring while the node was stopped.
+            let body =
+                RestartBody { unsigned_line_count: events.len() as u64, discarded_byte_count: 0 };
+            self.append_events(&events)?;
+            self.current_file.append_lines(RESTART_KIND, [&*encode_body(&body)])?;
+        }
+        Ok(events.len())
+    }
+
     /// Signs all earlier lines and makes them durable. No job of [`Self::start_sync`] may be running.
     pub fn write_checkpoint(&mut self) -> Result<(), StoreError> {
         self.append_checkpoint()?;
@@ -194,7 +222,7 @@ impl AuditLog {
         let open_sequence = self.get_open_sequence();
         let excess_files =
             self.excess_files.extract_if(.., |file| file.first_sequence < open_sequence);
-        Ok(SyncJob { files, excess_files: excess_files.collect() })
+        Ok(SyncJob { files, excess_files: excess_files.collect(), ring_path: None })
     }
 
     /// Notes the outcome of that job. After a failure, the next sync writes the lines again.

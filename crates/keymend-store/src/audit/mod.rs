@@ -5,6 +5,7 @@ mod files;
 mod line;
 mod log;
 mod open_file;
+mod ring;
 mod sync_job;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ mod verify;
 pub use self::files::{AuditFile, count_free_bytes, list_log_files, list_misnamed_files};
 pub use self::line::{ChainHead, Checkpoint};
 pub use self::log::{AuditLog, AuditOptions, CheckpointSigner};
+pub use self::ring::{MAX_RING_BYTES, Ring, RingFile, RingWrite, read_ring_events, remove_ring};
 pub use self::sync_job::SyncJob;
 pub use self::verify::{BreakReason, LogEntry, VerifyError, VerifyReport, read_log, verify_log};
 

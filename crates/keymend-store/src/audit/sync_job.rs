@@ -1,7 +1,7 @@
 //! The part of a sync that waits for the volume. It can run while the log takes further lines.
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::AuditFile;
@@ -15,6 +15,7 @@ pub struct SyncJob {
     pub(super) files: Vec<FileSync>,
     /// The files that retention deletes afterwards.
     pub(super) excess_files: Vec<AuditFile>,
+    pub(super) ring_path: Option<PathBuf>,
 }
 
 pub(super) struct FileSync {
@@ -24,6 +25,11 @@ pub(super) struct FileSync {
 }
 
 impl SyncJob {
+    /// Also makes the directory entry of the ring in `directory` durable.
+    pub fn include_ring(&mut self, directory: &Path) {
+        self.ring_path = Some(super::ring::get_ring_path(directory));
+    }
+
     /// Blocks until the lines are durable. Pass the outcome to [`super::AuditLog::finish_sync`].
     pub fn run(self) -> Result<(), StoreError> {
         for FileSync { file, path, is_entry_durable } in &self.files {
@@ -32,6 +38,7 @@ impl SyncJob {
                 sync_parent_directory(path)?;
             }
         }
+        self.ring_path.as_deref().map_or(Ok(()), sync_parent_directory)?;
         self.excess_files.iter().try_for_each(AuditFile::remove)
     }
 }

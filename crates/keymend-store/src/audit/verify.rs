@@ -11,7 +11,7 @@ use super::line::{
     CHECKPOINT_KIND, ChainHead, CheckpointBody, EVENT_KIND, Line, RESTART_KIND, RestartBody,
     START_KIND, StartBody, trim_line,
 };
-use super::{AuditFile, list_log_files};
+use super::{AuditFile, list_log_files, read_ring_events};
 use crate::error::IoContext;
 use crate::{FORMAT_VERSION, StoreError};
 
@@ -134,7 +134,8 @@ pub fn verify_log(
 pub enum LogEntry<'a, S> {
     /// The JSON text of an event that continues the hash chain.
     Event(&'a str),
-    /// The JSON text of an event whose predecessor is damaged or missing. No checkpoint covers it.
+    /// The JSON text of an event in the ring, or whose predecessor is damaged or missing. No checkpoint
+    /// covers it.
     UnchainedEvent(&'a str),
     /// The signer, the Unix time in milliseconds and the sequence number of a valid checkpoint. It
     /// covers the events since the last checkpoint or error.
@@ -157,6 +158,11 @@ pub fn read_log<S>(
     find_signer: impl FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>,
     mut on_entry: impl FnMut(LogEntry<'_, S>),
 ) {
+    // A running node drops an event from the ring only after it has logged it.
+    match read_ring_events(directory) {
+        Ok(events) => events.iter().for_each(|text| on_entry(LogEntry::UnchainedEvent(text))),
+        Err(error) => on_entry(LogEntry::Error(error.into())),
+    }
     let files = match list_log_files(directory) {
         Ok(files) => files,
         Err(error) => return on_entry(LogEntry::Error(error.into())),

@@ -6,7 +6,7 @@ use std::{fs, io};
 use keymend_client::{Client, ClientOptions};
 use keymend_protocol::api::{Payload, SignArguments};
 use keymend_protocol::{KeyId, RequestId};
-use keymend_store::audit::{AuditFile, list_log_files};
+use keymend_store::audit::{AuditFile, list_log_files, read_ring_events};
 use keymend_testbed::{ClusterOptions, LocalCluster};
 
 use crate::approval::build_enrollment;
@@ -18,7 +18,7 @@ const SCHEME_NAMES: [&str; 3] = ["ed25519", "bip340", "ecdsa-secp256k1"];
 /// A library for `LD_PRELOAD` that delays each write of an audit file by `DELAY_MS`. In `DIRECTORY`, it
 /// counts the calls in the files `write` and `sync`, and blocks them once `NAME-stalls` exists.
 /// While `sync-fails` exists, each sync fails; during a stall, only the first of each process.
-/// `fsync-N.jsonl` gets the synced length of each `audit-N.jsonl`.
+/// `fsync-N.jsonl` gets the synced length of each `audit-N.jsonl`. A write of the ring is also a sync.
 const VOLUME_LIBRARY_SOURCE: &str = r#"
 #include <errno.h>
 #include <fcntl.h>
@@ -31,7 +31,7 @@ const VOLUME_LIBRARY_SOURCE: &str = r#"
 static int observe_call(int file, const char *name, char *target) {
     char path[4096];
     sprintf(path, "/proc/self/fd/%d", file);
-    if (readlink(path, target, 4000) < 0 || !strstr(target, "/audit-0")) return 0;
+    if (readlink(path, target, 4000) < 0 || !(strstr(target, "/audit-0") || strstr(target, "/.ring"))) return 0;
     static int failure_count;
     sprintf(path, "%s/%s-fails", getenv("DIRECTORY"), name);
     int is_failing = access(path, F_OK) == 0;
@@ -48,6 +48,7 @@ static int observe_call(int file, const char *name, char *target) {
 ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
     char target[4096] = {0};
     if (observe_call(file, "write", target)) usleep(1000 * atoi(getenv("DELAY_MS")));
+    if (strstr(target, "/.ring") && (observe_call(file, "sync", target) < 0 || usleep(10000))) return -1;
     return syscall(SYS_pwrite64, file, bytes, length, offset);
 }
 int fdatasync(int file) {
@@ -69,7 +70,8 @@ async fn start_slow_cluster(workspace: &Workspace, audit_settings: &str) -> (Loc
     let library = build_workspace.compile_library(VOLUME_LIBRARY_SOURCE);
     let directory = workspace.get_directory().display().to_string();
     let mut options = ClusterOptions::new(BINARY, &directory, 5);
-    options.node_settings = format!("[audit]\n{audit_settings}").parse().unwrap();
+    options.node_settings =
+        format!("[audit]\nuse_io_uring = false\n{audit_settings}").parse().unwrap();
     options.environment = Some(Arc::new(move |node_id| {
         vec![
             ("LD_PRELOAD".into(), build_workspace.get_path(library).display().to_string()),
@@ -121,6 +123,7 @@ async fn count_logs_of_signature(
 
 fn count_logs(workspace: &Workspace, request_id: RequestId, crash: Crash) -> usize {
     let pattern = request_id.to_string();
+    let is_request = |line: &str| line.contains(&pattern) && line.contains(r#""request":"#);
     let has_request = |file: &AuditFile| {
         let marker_name = format!("fsync-{:020}.jsonl", file.first_sequence);
         let marker = fs::metadata(file.get_path().with_file_name(marker_name));
@@ -128,12 +131,15 @@ fn count_logs(workspace: &Workspace, request_id: RequestId, crash: Crash) -> usi
         if crash == Crash::PowerLoss {
             text.truncate(marker.unwrap().len() as usize);
         }
-        text.lines().any(|line| line.contains(&pattern) && line.contains(r#""request":"#))
+        text.lines().any(is_request)
     };
-    let list_files = |node_id| {
-        list_log_files(&workspace.get_path(&format!("node-{node_id}/data/audit"))).unwrap()
+    let is_logged = |node_id: &u32| {
+        let directory = workspace.get_path(&format!("node-{node_id}/data/audit"));
+        let ring_events = read_ring_events(&directory).unwrap();
+        ring_events.iter().any(|line| is_request(line))
+            || list_log_files(&directory).unwrap().iter().any(has_request)
     };
-    (1..=5).map(list_files).filter(|files| files.iter().any(has_request)).count()
+    (1..=5).filter(is_logged).count()
 }
 
 async fn check_logs_of_signatures(

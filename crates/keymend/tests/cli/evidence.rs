@@ -98,6 +98,23 @@ async fn query_shows_who_signed_what_after_the_loss_of_any_two_disks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn query_shows_no_release_for_a_request_that_was_only_authorized() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.run_command(&format!("sign {key_id} --message c0ffee"));
+    let row = wait_for_checkpoints(&workspace, 1).remove(0);
+    assert_eq!((&row["release"], &row["authorized_by"]), (&json!("logged"), &json!([])));
+    cluster.kill_all_nodes();
+    let text = fs::read_to_string(find_log_file(&workspace, &row["logged_by"][0])).unwrap();
+    let line = text.lines().find(|line| line.contains(r#""event":"signed""#)).unwrap();
+    write_edited_event(&workspace.get_path("aborted"), line, "/event", json!("authorized"));
+    let rows = run_for_rows(&workspace, 0, "audit query --logs aborted");
+    assert_eq!((&rows[0]["release"], &rows[0]["logged_by"]), (&json!("unknown"), &json!([])));
+    assert!(workspace.run_command("audit query --logs aborted").contains(" release=unknown "));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn query_rejects_forged_events_and_reports_a_modified_log() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use keymend_protocol::AuditEvent;
 
-/// With this many unsynced events in [`Backlog::General`], the node stops signing and dealing.
+/// With this many unsynced events, apart from those of repairs, the node stops signing and dealing.
 const FULL_EVENT_COUNT: usize = 1 << 15;
 /// With this many unsynced events in one backlog, its further events are only counted.
 const MAX_EVENT_COUNT: usize = 1 << 16;
@@ -18,6 +18,8 @@ enum Backlog {
     General,
     /// Repairs and peers never wait for the log (R10), so they must not use up the space of signatures.
     Repair,
+    /// A signature also has a `signed` event, and must not take its space twice.
+    Authorization,
 }
 
 /// The space that an event takes in its backlog.
@@ -37,6 +39,7 @@ impl Reservation {
             | AuditEvent::RepairedRange { key_ids } => {
                 (Backlog::Repair, 1 + key_ids.len() / KEY_IDS_PER_LINE)
             }
+            AuditEvent::Authorized { .. } => (Backlog::Authorization, 1),
             AuditEvent::Signed { .. }
             | AuditEvent::Refused { .. }
             | AuditEvent::ChangeAccepted { .. }
@@ -54,7 +57,7 @@ impl Reservation {
 /// The numbers of events that are not durable.
 #[derive(Default)]
 pub(super) struct BacklogCounts {
-    queued_counts: [AtomicUsize; 2],
+    queued_counts: [AtomicUsize; 3],
     pub dropped_count: AtomicU64,
 }
 
@@ -65,7 +68,8 @@ impl BacklogCounts {
     pub fn admit_event(&self, event: &AuditEvent) -> bool {
         let Reservation { backlog, line_count } = Reservation::from_event(event);
         let queued_count = &self.queued_counts[backlog as usize];
-        if queued_count.load(Relaxed) >= MAX_EVENT_COUNT && !event.is_release() {
+        let is_release = event.is_awaited() || matches!(event, AuditEvent::Signed { .. });
+        if queued_count.load(Relaxed) >= MAX_EVENT_COUNT && !is_release {
             self.dropped_count.fetch_add(1, Relaxed);
             return false;
         }
@@ -80,7 +84,9 @@ impl BacklogCounts {
 
     /// Returns whether the node must refuse to sign.
     pub fn is_full(&self) -> bool {
-        self.queued_counts[Backlog::General as usize].load(Relaxed) >= FULL_EVENT_COUNT
+        let counts = [Backlog::General, Backlog::Authorization]
+            .map(|backlog| self.queued_counts[backlog as usize].load(Relaxed));
+        counts.iter().any(|count| *count >= FULL_EVENT_COUNT)
     }
 
     /// Counts the queued and the dropped events.

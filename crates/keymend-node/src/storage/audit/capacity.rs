@@ -168,7 +168,7 @@ mod tests {
                 item_hash: rng.random(),
                 signers: [(); 5].map(|()| NodeId(rng.random_range(1..49))).into(),
             };
-            encode_event(&TimedEvent { queued_at: Instant::now(), time_ms, event })
+            encode_event(&TimedEvent { time_ms, event })
         };
         let lines: Vec<_> = (0..EVENT_COUNT).map(create_line).collect();
         let signer = CheckpointSigner::new([0; 32], |_| [0; 64]);

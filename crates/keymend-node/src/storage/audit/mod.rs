@@ -7,10 +7,14 @@ mod archive;
 mod backlog;
 mod capacity;
 mod quota;
+mod ring;
+mod ring_io;
 mod spill;
 mod sync;
 #[cfg(test)]
 mod tests;
+#[cfg(target_os = "linux")]
+mod uring;
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -42,6 +46,8 @@ use self::capacity::{
     GrowthRate, MAX_REMAINING_DAYS, compute_remaining_days, estimate_stored_bytes,
 };
 use self::quota::AccountUsage;
+use self::ring::{RingOwner, RingState, RingWriter};
+use self::ring_io::RingIo;
 use self::spill::{SpillLocation, SpillQueue, read_spilled_events};
 use self::sync::{SyncRequest, report_durable_releases, start_sync_thread};
 use super::JoinGuard;
@@ -51,14 +57,27 @@ use crate::{Config, NodeError, StallPolicy};
 
 /// The time between two attempts of a failing write.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The log is signed and synced after this time or [`CHECKPOINT_BYTES`]. A release is synced at once.
+/// The log is signed and synced after this time or [`CHECKPOINT_BYTES`].
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: usize = 2 << 20;
+/// While the ring works, the events of signatures wake the thread once per this time or [`BATCH_BYTES`].
+const BATCH_INTERVAL: Duration = Duration::from_millis(100);
+const BATCH_BYTES: usize = 64 << 10;
+/// The thread looks for events at least this often.
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Beside a slower write of the ring, the thread writes each event at once, so that it survives a kill.
+const SLOW_RING_DELAY: Duration = Duration::from_millis(30);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Sends events to the audit thread. Dropping it waits for a final checkpoint.
 pub(crate) struct AuditWriter {
-    unsubmitted_events: Vec<TimedEvent>,
+    unsubmitted_lines: Vec<Line>,
+    ring: RingWriter,
+    /// Takes batches without waking the thread.
+    batch_sender: Sender<Arc<Vec<Line>>>,
+    /// The bytes submitted since `woken_at`.
+    batched_byte_count: usize,
+    woken_at: Instant,
     /// The last warning about an overdue write, and about an overdue sync.
     bypass_warned_at: [Option<Instant>; 2],
     stall_policy: StallPolicy,
@@ -72,6 +91,7 @@ pub(crate) struct AuditWriter {
 #[derive(Default)]
 struct Health {
     backlog: BacklogCounts,
+    ring: Arc<RingState>,
     written_batch_count: Arc<AtomicU64>,
     written_release_count: AtomicU64,
     durable_release_count: AtomicU64,
@@ -81,7 +101,7 @@ struct Health {
     /// Whether it failed because the volume is full, or because the log cannot be opened at all.
     lacks_space: AtomicBool,
     needs_probe: AtomicBool,
-    /// The time of the oldest event that the thread is writing, or the start of its operation.
+    /// The start of the thread's operation.
     pending_since: Mutex<Option<Instant>>,
     /// The first sequence number of the open file.
     open_sequence: AtomicU64,
@@ -96,15 +116,13 @@ struct HealthGuard(Arc<Health>);
 
 #[derive(Serialize)]
 struct TimedEvent {
-    #[serde(skip)]
-    queued_at: Instant,
     time_ms: u64,
     #[serde(flatten)]
     event: AuditEvent,
 }
 
 enum Input {
-    Events(Arc<Vec<TimedEvent>>),
+    BatchesSent,
     SyncFinished(Result<(), StoreError>),
     Stop,
 }
@@ -116,13 +134,25 @@ struct PendingSync {
     line_count: usize,
     /// The checkpoint that the peers may learn once it is durable.
     checkpoint: Option<Checkpoint>,
+    covers_ring: bool,
 }
 
+#[derive(Clone)]
 struct Line {
     reservation: Reservation,
-    is_release: bool,
+    is_awaited: bool,
+    kind: LineKind,
     account: Option<AuditAccount>,
-    bytes: Vec<u8>,
+    bytes: Arc<[u8]>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum LineKind {
+    /// With the client and the hash of its item.
+    Authorized(PublicKey, [u8; 32]),
+    /// Likewise, if the event has the request.
+    Signed(Option<(PublicKey, [u8; 32])>),
+    Other,
 }
 
 struct AuditThread {
@@ -130,6 +160,7 @@ struct AuditThread {
     options: AuditOptions,
     key: SigningKey,
     log: Option<AuditLog>,
+    ring: RingOwner,
     health: Arc<Health>,
     events: EventSender,
     metrics: Arc<Metrics>,
@@ -170,6 +201,8 @@ impl AuditWriter {
             Arc::clone(&metrics),
         )?;
         let (sender, receiver) = mpsc::channel();
+        let (batch_sender, batches) = mpsc::channel();
+        let ring_io = RingIo::new(config.audit.use_io_uring.unwrap_or(true), events.clone())?;
         let sync_sender = start_sync_thread(Arc::clone(&health), events.clone(), sender.clone())?;
         let location =
             SpillLocation::new(get_runtime_directory(), cluster_id, &config.get_audit_directory());
@@ -186,9 +219,14 @@ impl AuditWriter {
             tracing::error!(%error, "cannot list the audit events in the runtime directory");
             Vec::new()
         });
-        let _thread = JoinGuard::spawn_thread("audit", move || thread.run_loop(&receiver))?;
+        let _thread =
+            JoinGuard::spawn_thread("audit", move || thread.run_loop(&receiver, &batches))?;
         Ok(Self {
-            unsubmitted_events: Vec::new(),
+            unsubmitted_lines: Vec::new(),
+            ring: RingWriter::new(Arc::clone(&health.ring), ring_io),
+            batch_sender,
+            batched_byte_count: 0,
+            woken_at: Instant::now(),
             bypass_warned_at: [None; 2],
             stall_policy: config.audit.on_stall.unwrap_or_default(),
             spill_queue: SpillQueue::new(location, Arc::clone(&health.written_batch_count)),
@@ -204,17 +242,37 @@ impl AuditWriter {
         if !self.health.0.backlog.admit_event(&event) {
             return;
         }
-        self.unsubmitted_events.push(TimedEvent { queued_at: Instant::now(), time_ms, event });
+        let line = Line::from_event(&TimedEvent { time_ms, event });
+        if line.is_awaited || line.kind != LineKind::Other {
+            self.ring.push_line(&line);
+        }
+        self.unsubmitted_lines.push(line);
     }
 
-    /// Makes the thread write the queued events. If it is `spill_timeout` behind at `now`, all
-    /// unwritten events survive a kill once this returns.
+    /// Writes the queued events to the ring, and passes them to the thread. If that is `spill_timeout`
+    /// behind at `now`, all unwritten events survive a kill once this returns.
     pub fn submit_events(&mut self, now: Instant, spill_timeout: Duration) {
-        if !self.unsubmitted_events.is_empty() {
-            let batch = Arc::new(std::mem::take(&mut self.unsubmitted_events));
-            self.spill_queue.push_batch(now, Arc::clone(&batch));
-            let result = self.sender.send(Input::Events(batch));
+        self.ring.start_write(now, self.health.0.durable_release_count.load(Relaxed));
+        let is_ring_slow =
+            self.ring.get_write_start().is_some_and(|start| now >= start + SLOW_RING_DELAY);
+        let mut is_urgent = is_ring_slow || !self.ring.is_usable() || spill_timeout.is_zero();
+        if !self.unsubmitted_lines.is_empty() {
+            let batch = Arc::new(std::mem::take(&mut self.unsubmitted_lines));
+            self.batched_byte_count += batch.iter().map(|line| line.bytes.len()).sum::<usize>();
+            is_urgent |= self.batched_byte_count >= BATCH_BYTES
+                || batch.iter().any(|line| match line.kind {
+                    LineKind::Authorized(..) => false,
+                    LineKind::Signed(_) => now >= self.woken_at + BATCH_INTERVAL,
+                    LineKind::Other => true,
+                });
+            self.spill_queue.push_batch(now + IDLE_INTERVAL, Arc::clone(&batch));
+            let result = self.batch_sender.send(batch);
             assert!(result.is_ok(), "the audit thread runs until the writer is dropped");
+        }
+        if is_urgent && self.batched_byte_count > 0 {
+            (self.batched_byte_count, self.woken_at) = (0, now);
+            self.spill_queue.advance_due_times(now);
+            drop(self.sender.send(Input::BatchesSent));
         }
         self.spill_queue.update_files(now, spill_timeout);
     }
@@ -233,13 +291,13 @@ impl AuditWriter {
         }
     }
 
-    /// Counts the events for which [`AuditEvent::is_release`] holds. Each write and each sync of some
+    /// Counts the events for which [`AuditEvent::is_awaited`] holds. Each write and each sync of some
     /// sends [`Event::ReleasesLogged`].
-    pub fn get_progress(&self) -> AuditProgress {
-        AuditProgress {
-            written_count: self.health.0.written_release_count.load(Relaxed),
-            durable_count: self.health.0.durable_release_count.load(Relaxed),
-        }
+    pub fn poll_progress(&mut self) -> AuditProgress {
+        let logged_count = self.health.0.durable_release_count.load(Relaxed);
+        let durable_count = self.ring.poll_durable_number().max(logged_count);
+        let written_count = self.health.0.written_release_count.load(Relaxed).max(durable_count);
+        AuditProgress { written_count, durable_count }
     }
 
     /// Makes the thread write and sync within a second, so that an idle log finds a faulty volume.
@@ -261,7 +319,8 @@ impl AuditWriter {
     /// D3: returns whether events wait in memory, because writes are slow or fail.
     pub fn is_stalled(&self) -> bool {
         let pending_since = *self.health.0.pending_since.lock();
-        pending_since.is_some_and(|since| since.elapsed() > AUDIT_STALL_TIMEOUT)
+        let mut starts = pending_since.into_iter().chain(self.ring.get_write_start());
+        starts.any(|since| since.elapsed() > AUDIT_STALL_TIMEOUT)
             || self.health.0.is_failing.load(Relaxed)
     }
 }
@@ -270,9 +329,18 @@ impl Line {
     fn from_event(timed: &TimedEvent) -> Self {
         Self {
             reservation: Reservation::from_event(&timed.event),
-            is_release: timed.event.is_release(),
+            is_awaited: timed.event.is_awaited(),
+            kind: match &timed.event {
+                AuditEvent::Authorized { client, item_hash, .. } => {
+                    LineKind::Authorized(*client, *item_hash)
+                }
+                AuditEvent::Signed { client, item_hash, request, .. } => {
+                    LineKind::Signed(request.is_some().then_some((*client, *item_hash)))
+                }
+                _ => LineKind::Other,
+            },
             account: timed.event.get_account(),
-            bytes: encode_event(timed),
+            bytes: encode_event(timed).into(),
         }
     }
 }
@@ -314,6 +382,7 @@ impl AuditThread {
             options,
             key,
             log: None,
+            ring: RingOwner::new(Arc::clone(&health.ring)),
             health,
             events,
             metrics,
@@ -335,26 +404,21 @@ impl AuditThread {
         }
     }
 
-    fn run_loop(mut self, receiver: &Receiver<Input>) {
+    fn run_loop(mut self, receiver: &Receiver<Input>, batches: &Receiver<Arc<Vec<Line>>>) {
         let (mut timeout, mut has_failed, mut is_stopping) = (Duration::ZERO, false, false);
         let mut has_write_failed = false;
         // The log is failing until a later sync succeeds.
         let mut sync_result = Ok(());
         loop {
             let first_input = receiver.recv_timeout(timeout).ok();
-            self.set_pending_since(Some(match &first_input {
-                Some(Input::Events(batch)) => batch[0].queued_at,
-                _ => Instant::now(),
-            }));
+            let is_woken = first_input.is_some();
+            self.set_pending_since(Some(Instant::now()));
             if has_write_failed && first_input.is_some() {
                 thread::sleep(RETRY_DELAY);
             }
             for input in first_input.into_iter().chain(receiver.try_iter()) {
                 match input {
-                    Input::Events(batch) => {
-                        self.received_batch_count += 1;
-                        self.unwritten_lines.extend(batch.iter().map(Line::from_event))
-                    }
+                    Input::BatchesSent => {}
                     Input::SyncFinished(result) => {
                         self.finish_sync(result.is_ok());
                         sync_result = result;
@@ -362,6 +426,12 @@ impl AuditThread {
                     Input::Stop => is_stopping = true,
                 }
             }
+            for batch in batches.try_iter() {
+                self.received_batch_count += 1;
+                self.unwritten_lines.extend_from_slice(&batch);
+            }
+            // The event loop wakes this thread for no batch that follows a wake-up closely.
+            let expects_batch = !self.unwritten_lines.is_empty() || is_woken;
             let is_final = is_stopping && self.pending_sync.is_none();
             let needs_checkpoint = is_final || has_failed || sync_result.is_err();
             let write_result = self.write_lines(needs_checkpoint, is_final);
@@ -388,7 +458,11 @@ impl AuditThread {
             if is_final {
                 return self.save_usage();
             }
-            timeout = if has_failed { RETRY_DELAY } else { CHECKPOINT_INTERVAL / 5 };
+            timeout = match (has_failed, expects_batch) {
+                (true, _) => RETRY_DELAY,
+                (false, true) => 2 * BATCH_INTERVAL,
+                (false, false) => IDLE_INTERVAL,
+            };
         }
     }
 
@@ -397,6 +471,9 @@ impl AuditThread {
             self.log.as_mut().zip(self.pending_sync.take()).expect("a sync was started");
         log.finish_sync(has_succeeded);
         if has_succeeded {
+            if sync.covers_ring {
+                self.ring.finish_sync();
+            }
             self.unsynced_lines
                 .drain(..sync.line_count)
                 .for_each(|line| self.health.backlog.release_event(line));
@@ -471,6 +548,7 @@ impl AuditThread {
         };
         // The archive thread frees space also when the next write fails.
         self.health.open_sequence.store(log.get_open_sequence(), Relaxed);
+        self.has_unsigned_release |= self.ring.replay_events(log)?;
         while let Some(path) = self.spilled_paths.first() {
             let report_error =
                 |error| tracing::error!(%error, ?path, "cannot move spilled audit events");
@@ -485,16 +563,18 @@ impl AuditThread {
             }
             self.spilled_paths.remove(0);
         }
-        log.append_events(&self.unwritten_lines)?;
+        log.append_events(&list_needed_lines(&self.unwritten_lines))?;
         self.health.written_batch_count.store(self.received_batch_count, Relaxed);
-        let written_lines = std::mem::take(&mut self.unwritten_lines);
-        let release_count = written_lines.iter().filter(|line| line.is_release).count();
-        if release_count > 0 {
-            self.health.written_release_count.fetch_add(release_count as u64, Relaxed);
+        let taken_lines = std::mem::take(&mut self.unwritten_lines);
+        let awaited_count = taken_lines.iter().filter(|line| line.is_awaited).count();
+        if awaited_count > 0 {
+            self.health.written_release_count.fetch_add(awaited_count as u64, Relaxed);
             self.events.send_event(Event::ReleasesLogged);
-            (self.has_unsigned_release, self.needs_sync) = (true, true);
         }
-        self.unsynced_lines.extend(written_lines.iter().map(|line| line.reservation));
+        self.has_unsigned_release |=
+            taken_lines.iter().any(|line| line.is_awaited || line.kind != LineKind::Other);
+        self.unsynced_lines.extend(taken_lines.iter().map(|line| line.reservation));
+        let written_lines = list_needed_lines(&taken_lines);
         let byte_count = written_lines.iter().map(|line| line.bytes.len()).sum::<usize>();
         self.unsigned_byte_count += byte_count;
         self.growth_rate.add_events(written_lines.len(), byte_count);
@@ -532,26 +612,57 @@ impl AuditThread {
             let release_count = self.health.written_release_count.load(Relaxed);
             report_durable_releases(&self.health, &self.events, release_count);
             self.unsynced_lines.drain(..).for_each(|line| self.health.backlog.release_event(line));
+            return self.ring.remove_file(&self.directory);
         }
-        log.check_writable()
+        log.check_writable()?;
+        let logged_count = self.health.durable_release_count.load(Relaxed);
+        self.ring.maintain_ring(
+            &self.directory,
+            logged_count,
+            self.health.free_bytes.load(Relaxed),
+        );
+        self.needs_sync |= self.ring.is_awaiting_sync() && self.pending_sync.is_none();
+        Ok(())
     }
 
     /// Starts one sync for all lines that have been written during the previous one.
     fn start_sync(&mut self) -> Result<(), StoreError> {
+        let release_count = self.health.written_release_count.load(Relaxed);
         if let Some(log) = &mut self.log
             && self.pending_sync.is_none()
-            && (self.needs_sync || log.is_rotating())
+            && (self.needs_sync
+                || log.is_rotating()
+                || (self.health.durable_release_count.load(Relaxed) < release_count
+                    && self.ring.take_sync_request()))
         {
-            let release_count = self.health.written_release_count.load(Relaxed);
-            let result = self.sync_sender.send((log.start_sync()?, release_count));
+            let (mut job, covers_ring) = (log.start_sync()?, self.ring.is_awaiting_sync());
+            if covers_ring {
+                job.include_ring(&self.directory);
+            }
+            let result = self.sync_sender.send((job, release_count));
             assert!(result.is_ok(), "the sync thread runs until its sender is dropped");
             let line_count = self.unsynced_lines.len();
             let (started_at, checkpoint) = (Instant::now(), self.unsynced_checkpoint.take());
-            self.pending_sync = Some(PendingSync { started_at, line_count, checkpoint });
+            self.pending_sync =
+                Some(PendingSync { started_at, line_count, checkpoint, covers_ring });
             self.needs_sync = false;
         }
         Ok(())
     }
+}
+
+/// Omits each `authorized` event that a `signed` event among `lines` supersedes.
+fn list_needed_lines(lines: &[Line]) -> Vec<&Line> {
+    let signed_items = lines.iter().filter_map(|line| match line.kind {
+        LineKind::Signed(item) => item,
+        _ => None,
+    });
+    let signed_items = BTreeSet::from_iter(signed_items);
+    let is_needed = |line: &&Line| match line.kind {
+        LineKind::Authorized(client, item_hash) => !signed_items.contains(&(client, item_hash)),
+        _ => true,
+    };
+    lines.iter().filter(is_needed).collect()
 }
 
 /// Returns a directory in memory that outlives this process. systemd sets the variable.
@@ -576,7 +687,7 @@ fn is_volume_full(error: &StoreError) -> bool {
 
 fn encode_event(event: &TimedEvent) -> Vec<u8> {
     /// Holds the longest common event without reallocation.
-    const LINE_CAPACITY: usize = 768;
+    const LINE_CAPACITY: usize = 1024;
     let mut line = Vec::with_capacity(LINE_CAPACITY);
     serde_json::to_writer(&mut line, event).expect("audit events are valid JSON");
     line

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use keymend_protocol::ClusterId;
 use keymend_protocol::encoding::hash_parts;
 
-use super::{TimedEvent, encode_event};
+use super::Line;
 
 /// A file takes no further batch from this size on. So a volume that is always behind frees memory too.
 const MAX_FILE_BYTES: usize = 1 << 20;
@@ -76,8 +76,8 @@ pub(super) fn read_spilled_events(path: &Path) -> io::Result<Vec<Vec<u8>>> {
 /// The batches of events that the audit thread has not written yet. Dropping it spills them.
 pub(super) struct SpillQueue {
     location: SpillLocation,
-    /// The batches that are only in this process's memory, each with the time of its submission.
-    batches: VecDeque<(Instant, Arc<Vec<TimedEvent>>)>,
+    /// The batches that are only in this process's memory, each with the time when its write is due.
+    batches: VecDeque<(Instant, Arc<Vec<Line>>)>,
     /// How many batches have left `batches` since the start.
     removed_count: u64,
     /// How many the audit thread has written.
@@ -100,8 +100,14 @@ impl SpillQueue {
         Self { location, batches, removed_count: 0, written_count, files, has_failed: false }
     }
 
-    pub fn push_batch(&mut self, now: Instant, batch: Arc<Vec<TimedEvent>>) {
-        self.batches.push_back((now, batch));
+    pub fn push_batch(&mut self, due_at: Instant, batch: Arc<Vec<Line>>) {
+        self.batches.push_back((due_at, batch));
+    }
+
+    /// Notes that the writes of all batches are due at `now`.
+    pub fn advance_due_times(&mut self, now: Instant) {
+        let times = self.batches.iter_mut().rev().map(|(due_at, _)| due_at);
+        times.take_while(|due_at| **due_at > now).for_each(|due_at| *due_at = now);
     }
 
     /// Drops the copies of the written batches. Spills all others once the oldest is
@@ -133,8 +139,8 @@ impl SpillQueue {
             }
             // The leading terminator separates the batch from a failed, partial write.
             let mut bytes = vec![b'\n'];
-            for event in batch.iter() {
-                bytes.extend(encode_event(event));
+            for line in batch.iter() {
+                bytes.extend_from_slice(&line.bytes);
                 bytes.push(b'\n');
             }
             let file = self.files.back_mut().expect("a file was added");
@@ -150,7 +156,9 @@ impl SpillQueue {
 
 impl Drop for SpillQueue {
     fn drop(&mut self) {
-        self.update_files(Instant::now(), Duration::ZERO);
+        let now = Instant::now();
+        self.advance_due_times(now);
+        self.update_files(now, Duration::ZERO);
     }
 }
 
@@ -158,14 +166,14 @@ impl Drop for SpillQueue {
 mod tests {
     use keymend_protocol::{AuditEvent, KeyId};
 
+    use super::super::TimedEvent;
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_millis(100);
 
-    fn create_batch(time_ms: u64, event_count: usize) -> Arc<Vec<TimedEvent>> {
+    fn create_batch(time_ms: u64, event_count: usize) -> Arc<Vec<Line>> {
         let event = AuditEvent::Erased { key_id: KeyId::MIN };
-        let create_event =
-            |_| TimedEvent { queued_at: Instant::now(), time_ms, event: event.clone() };
+        let create_event = |_| Line::from_event(&TimedEvent { time_ms, event: event.clone() });
         Arc::new((0..event_count).map(create_event).collect())
     }
 

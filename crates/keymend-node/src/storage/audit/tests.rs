@@ -39,7 +39,7 @@ fn exhausted_account_stays_exhausted_after_a_restart() {
     let recipients = [1, 2, 3, 4, 5].map(NodeId);
     thread.unwritten_lines.extend((0..1000).map(|version| {
         let event = AuditEvent::Dealt { key_id: KeyId::MIN, version, layout: 1, recipients };
-        Line::from_event(&TimedEvent { queued_at: Instant::now(), time_ms: u64::MAX, event })
+        Line::from_event(&TimedEvent { time_ms: u64::MAX, event })
     }));
     thread.write_lines(true, true).unwrap();
     thread.update_exhausted_accounts(usable_bytes);

@@ -213,6 +213,9 @@ impl Schemes {
         (signer, messages): (AwaitingRound1, [Round1Message; 2]),
     ) {
         let session = self.set_stage(id, SessionStage::Round1(signer));
+        let Proposal { request, quorum, .. } = &session.proposal;
+        context
+            .record_authorization(request, &build_signed_event(request, &session.record, *quorum));
         let peers = session.peers;
         if !session.is_proposed {
             self.send_proposals(context, id, messages.map(|message| Some(Box::new(message))));
@@ -285,7 +288,8 @@ impl Schemes {
             proposal.request.clone(),
             build_signed_event(&proposal.request, record, proposal.quorum),
         );
-        if let Err(error) = context.record_release(&request, record, event) {
+        let attempt_id = (id.coordinator != context.id).then_some(id.attempt_id);
+        if let Err(error) = context.record_part(attempt_id, &request, record, event) {
             self.abort_session(context, id, Refusal::Rejected(error));
             return None;
         }

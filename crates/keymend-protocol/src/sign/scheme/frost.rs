@@ -32,6 +32,7 @@ pub(super) struct FrostAttempt {
     proposal: Proposal,
     nonce: Nonce,
     commitments: [NonceCommitment; THRESHOLD],
+    event: AuditEvent,
     /// In the order of `plan.peers`.
     shares: [Option<(ShareIndex, SignatureShare)>; 2],
 }
@@ -79,8 +80,7 @@ impl FrostAttempt {
             });
             AggregateError(culprits.collect())
         })?;
-        let event = build_signed_event(&proposal.request, &version.record, proposal.quorum);
-        Ok(Aggregate { signature, recovery_id: None, unrecorded_part: Some(event) })
+        Ok(Aggregate { signature, recovery_id: None, unrecorded_part: Some(self.event) })
     }
 }
 
@@ -127,8 +127,10 @@ impl Schemes {
             }
             self.replenish_commitments(context, member, curve);
         }
-        let attempt =
-            FrostAttempt { plan, proposal, nonce: own_nonce?, commitments, shares: [None; 2] };
+        let nonce = own_nonce?;
+        let event = build_signed_event(&plan.request, &plan.version.record, proposal.quorum);
+        context.record_authorization(&plan.request, &event);
+        let attempt = FrostAttempt { plan, proposal, nonce, commitments, event, shares: [None; 2] };
         self.frost_attempts.insert(attempt.plan.attempt_id, Box::new(attempt));
         Some(Start::Sent)
     }
@@ -210,7 +212,7 @@ impl Schemes {
         self.get_or_insert_peer(coordinator).backlog -= estimate_job_cost(&request);
         let released = result.and_then(|(share, event)| {
             context
-                .record_release(&request, &record, event)
+                .record_part(Some(attempt_id), &request, &record, event)
                 .map(|()| share)
                 .map_err(Refusal::Rejected)
         });

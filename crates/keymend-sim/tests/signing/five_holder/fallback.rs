@@ -268,7 +268,7 @@ fn baseline_mode_of_one_holder_turns_the_protocol_off_for_its_keys() {
     }
 }
 
-/// T4: the last holder logs the request only as one of 3 signers.
+/// T4: a holder with a slow volume logs the request only as one of 3 signers.
 #[test]
 fn replays_do_not_keep_the_request_out_of_the_log_of_a_fallback() {
     let Fixture { mut cluster, key, .. } = create_fixture();
@@ -276,6 +276,8 @@ fn replays_do_not_keep_the_request_out_of_the_log_of_a_fallback() {
     let [replayed, request] = [0, 1].map(|byte| {
         cluster.create_request(Operation::Sign(create_sign_arguments(&key, [byte; 32])))
     });
+    let sync_time = Duration::from_millis(80);
+    cluster.set_audit_timing(last, keymend_sim::AuditTiming { sync_time, ..Default::default() });
     for _ in 0..120 {
         cluster.execute_request(last, replayed.clone()).unwrap();
     }

@@ -131,6 +131,30 @@ fn holder_sends_no_point_for_a_digest_that_the_client_did_not_sign() {
     fixture.assert_no_open_session();
 }
 
+/// T4, S8
+#[test]
+fn sequence_exempts_at_most_two_holders_from_their_sync_and_counts_once() {
+    let mut fixture = create_fixture();
+    let mut start = fixture.record_start();
+    let count_authorizations = |fixture: &Fixture| {
+        let events = fixture.peers.iter().flat_map(|peer| fixture.cluster.get_audit_events(*peer));
+        events.filter(|event| matches!(event, AuditEvent::Authorized { .. })).count()
+    };
+    let offsets =
+        fixture.peers.map(|peer| fixture.key.record.find_index(peer).unwrap().to_offset());
+    for (exempt_count, expected_count) in [(2, 2), (3, 4), (4, 4)] {
+        let mask: u64 = offsets[..exempt_count].iter().map(|offset| 1 << offset).sum();
+        start.sequence = ((start.sequence + 1) % (1 << 56)) | mask << 56;
+        let operation = start.proposal.request.item.operation.clone();
+        start.proposal.request = fixture.cluster.create_request(operation).into();
+        let earlier_count = count_authorizations(&fixture);
+        assert_eq!(fixture.count_accepting_holders(&start), 4);
+        assert_eq!(count_authorizations(&fixture) - earlier_count, expected_count);
+    }
+    start.sequence ^= 1 << 56;
+    assert_eq!(fixture.count_accepting_holders(&start), 0);
+}
+
 #[test]
 fn members_of_a_triple_refuse_a_false_seed_id() {
     let mut fixture = create_fixture();

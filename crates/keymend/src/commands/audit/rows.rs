@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::list_all_records;
 use crate::output::format_variant;
 
-/// One signer's `signed` event, of any release.
+/// One signer's `signed` or `authorized` event, of any release.
 #[derive(Deserialize, Serialize)]
 pub struct SignedEvent {
     pub time_ms: u64,
@@ -30,6 +30,9 @@ pub struct SignedEvent {
     #[serde(with = "hex_array")]
     pub item_hash: [u8; 32],
     pub request: Option<RequestEvidence>,
+    /// Whether the event is `signed`.
+    #[serde(skip)]
+    is_released: bool,
 }
 
 /// What the client's signature proves about an event.
@@ -50,8 +53,10 @@ impl SignedEvent {
     /// Returns `None` for other events. A `summary` only repeats one that the log has.
     pub fn parse(text: &str) -> serde_json::Result<Option<Self>> {
         let kind = text.split_once(r#""event":"#).map(|(_, rest)| rest);
-        let is_signed = kind.is_some_and(|kind| kind.starts_with(r#""signed""#));
-        is_signed.then(|| serde_json::from_str(text)).transpose()
+        let has_kind = |name| kind.is_some_and(|kind| kind.starts_with(name));
+        let is_released = has_kind(r#""signed""#);
+        let parse_event = || Ok(Self { is_released, ..serde_json::from_str(text)? });
+        (is_released || has_kind(r#""authorized""#)).then(parse_event).transpose()
     }
 
     /// Returns `None` if the event is forged. `known_payload` can supply a message that it lacks.
@@ -100,15 +105,28 @@ pub struct Row {
     client_name: Option<String>,
     cosigners: Vec<String>,
     verification: Verification,
-    /// The nodes whose verified checkpoints cover an event of the request.
+    /// The nodes whose verified checkpoints cover a `signed` event of the request.
     logged_by: BTreeSet<NodeId>,
+    /// The other nodes whose verified checkpoints cover an `authorized` event.
+    authorized_by: BTreeSet<NodeId>,
+    release: Release,
+}
+
+/// Whether a log says that its node released a part of the signature.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Release {
+    /// The request was aborted or frozen, is in flight, or a crash lost its `signed` events.
+    #[default]
+    Unknown,
+    Logged,
 }
 
 /// A corrupt node can change any part, so each is needed to keep its event from hiding another.
 type RowKey = (PublicKey, RequestId, KeyId, [u8; 32]);
 
-/// An event that no checkpoint covers yet: its row, and the co-signers that it lists.
-pub struct UnsignedEvent(RowKey, Vec<PublicKey>);
+/// An event that no checkpoint covers yet: its row, the co-signers that it lists, and whether it is `signed`.
+pub struct UnsignedEvent(RowKey, Vec<PublicKey>, bool);
 
 /// The events of one request.
 #[derive(Default)]
@@ -121,6 +139,8 @@ struct RequestEvents {
     /// whose checkpoints cover an event that lists it.
     cosigners: BTreeMap<PublicKey, BTreeSet<NodeId>>,
     logged_by: BTreeSet<NodeId>,
+    authorized_by: BTreeSet<NodeId>,
+    release: Release,
 }
 
 #[derive(Default)]
@@ -135,6 +155,10 @@ impl RowSet {
     ) -> UnsignedEvent {
         let key = (event.client, event.request_id, event.key_id, event.item_hash);
         let events = self.0.entry(key).or_default();
+        let is_released = event.is_released;
+        if is_released {
+            events.release = Release::Logged;
+        }
         let is_first_in_log = !events.times_ms.contains_key(&log_index);
         events.times_ms.entry(log_index).or_insert(event.time_ms);
         let request = event.request.iter().filter(|_| verification != Verification::UnknownClient);
@@ -153,7 +177,7 @@ impl RowSet {
             events.variants.reserve_exact(1);
             events.variants.push((event, verification));
         }
-        UnsignedEvent(key, cosigners)
+        UnsignedEvent(key, cosigners, is_released)
     }
 
     /// Notes that a checkpoint of `node_id` covers `signed_events`.
@@ -162,9 +186,11 @@ impl RowSet {
         node_id: NodeId,
         signed_events: impl Iterator<Item = UnsignedEvent>,
     ) {
-        for UnsignedEvent(key, cosigners) in signed_events {
+        for UnsignedEvent(key, cosigners, is_released) in signed_events {
             let events = self.0.entry(key).or_default();
-            events.logged_by.insert(node_id);
+            let node_ids =
+                if is_released { &mut events.logged_by } else { &mut events.authorized_by };
+            node_ids.insert(node_id);
             for cosigner in cosigners {
                 events.cosigners.entry(cosigner).or_default().insert(node_id);
             }
@@ -195,6 +221,8 @@ impl RowSet {
                     event: SignedEvent { time_ms, ..event },
                     verification,
                     logged_by: events.logged_by.clone(),
+                    authorized_by: &events.authorized_by - &events.logged_by,
+                    release: events.release,
                 });
             }
         }
@@ -236,7 +264,16 @@ impl fmt::Display for Row {
         if !self.cosigners.is_empty() {
             write!(formatter, " cosigners={}", self.cosigners.join(","))?;
         }
-        let node_ids: Vec<_> = self.logged_by.iter().map(NodeId::to_string).collect();
-        write!(formatter, " logged_by={} {}", node_ids.join(","), format_variant(self.verification))
+        let join_ids = |node_ids: &BTreeSet<NodeId>| {
+            Vec::from_iter(node_ids.iter().map(NodeId::to_string)).join(",")
+        };
+        if !self.authorized_by.is_empty() {
+            write!(formatter, " authorized_by={}", join_ids(&self.authorized_by))?;
+        }
+        if self.release == Release::Unknown {
+            write!(formatter, " release=unknown")?;
+        }
+        let verification = format_variant(self.verification);
+        write!(formatter, " logged_by={} {verification}", join_ids(&self.logged_by))
     }
 }

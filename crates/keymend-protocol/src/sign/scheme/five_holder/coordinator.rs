@@ -6,15 +6,16 @@ use keymend_crypto::ecdsa::five_holder::{
 };
 use keymend_crypto::ecdsa::{Fragment, SigningError};
 
+use super::exemption::build_holder_event;
 use super::round::{PEER_COUNT, ROUND_COST, collect_array, get_digest, list_peers};
 use super::{AllHolders, FiveHolderMessage, FiveHolderResult, FiveHolderStart, FiveHolderState};
 use crate::cluster::Holders;
 use crate::key::KeyRecord;
 use crate::sign::interface::{Aggregate, AggregateError, AttemptPlan, Progress, Report, Start};
 use crate::sign::scheme::Schemes;
-use crate::sign::signer::{build_signed_event, estimate_job_cost};
+use crate::sign::signer::estimate_job_cost;
 use crate::sign::{AttemptId, SignMessage};
-use crate::{Context, Instant, NodeId};
+use crate::{AuditEvent, Context, Instant, NodeId};
 
 /// One in this many requests uses three holders although five are up, so that path is known to work.
 const THREE_HOLDER_INTERVAL: u64 = 1000;
@@ -24,6 +25,7 @@ pub(super) struct FiveHolderAttempt {
     plan: AttemptPlan,
     peers: [NodeId; PEER_COUNT],
     sequence: u64,
+    event: AuditEvent,
     seed_ids: [SeedId; TRIPLE_COUNT],
     /// `None` while a job computes it.
     signer: Option<AwaitingPoints>,
@@ -64,7 +66,7 @@ impl FiveHolderAttempt {
         Ok(Aggregate {
             signature: signature.bytes,
             recovery_id: Some(signature.recovery_id),
-            unrecorded_part: Some(build_signed_event(&request, &version.record, AllHolders)),
+            unrecorded_part: Some(self.event),
         })
     }
 }
@@ -139,8 +141,8 @@ impl Schemes {
     ) -> Option<Start> {
         self.record_ecdsa_demand(context, &plan.version.record, 1);
         let state = &mut self.five_holder;
-        state.sequence += 1;
-        let (sequence, version) = (state.sequence, &plan.version);
+        let version = &plan.version;
+        let sequence = state.allocate_sequence(context, &version.record);
         // After a suspension, one request tests the protocol while the others use the fallback.
         state.suspensions.record_trial(context.get_now(), &sort_holders(version.record.holders));
         let prepared = state.find_seed_ids(&version.record).and_then(|seed_ids| {
@@ -156,8 +158,10 @@ impl Schemes {
         let (attempt_id, target, digest) =
             (plan.attempt_id, plan.target, get_digest(&plan.request));
         let (peers, (signer, points, fragments)) = (list_peers(version), Default::default());
+        let event = build_holder_event(&plan.request, &version.record, context.id, sequence);
+        context.record_authorization(&plan.request, &event);
         let attempt =
-            FiveHolderAttempt { plan, peers, sequence, seed_ids, signer, points, fragments };
+            FiveHolderAttempt { plan, peers, sequence, event, seed_ids, signer, points, fragments };
         state.attempts.insert(attempt_id, Box::new(attempt));
         self.start_signing_job(context, ROUND_COST, move || {
             FiveHolderResult::CoordinatorPoint(attempt_id, run_round1(target, digest))

@@ -5,20 +5,22 @@ use std::sync::Arc;
 use keymend_crypto::ecdsa::Fragment;
 use keymend_crypto::ecdsa::five_holder::{AwaitingPoints, NonceMessage, RoundError, SequenceError};
 
+use super::exemption::{build_holder_event, get_attempt_counter};
 use super::round::{PEER_COUNT, ROUND_COST, collect_array, get_digest, list_peers};
-use super::{AllHolders, FiveHolderMessage, FiveHolderResult, FiveHolderStart, FiveHolderState};
+use super::{FiveHolderMessage, FiveHolderResult, FiveHolderStart, FiveHolderState};
 use crate::api::{Request, RequestError};
 use crate::key::KeyRecord;
 use crate::sign::scheme::{Method, Schemes};
-use crate::sign::signer::{build_signed_event, verify_request};
+use crate::sign::signer::verify_request;
 use crate::sign::{Refusal, SessionId};
-use crate::{Context, Instant, NodeId};
+use crate::{AuditEvent, Context, Instant, NodeId};
 
 /// One attempt at one holder.
 pub(super) struct Session {
     serial: u64,
     request: Arc<Request>,
     record: Arc<KeyRecord>,
+    event: AuditEvent,
     pub(super) peers: [NodeId; PEER_COUNT],
     /// `None` while a job owns the secrets.
     signer: Option<AwaitingPoints>,
@@ -132,7 +134,11 @@ impl Schemes {
         let process =
             (coordinator, context.links.get_boot_id(coordinator).ok_or(Denial::Unavailable)?);
         let retained_until = now + context.limits.triple_seed_lifetime;
-        match state.used_contexts.record_attempt(process, *sequence, retained_until) {
+        match state.used_contexts.record_attempt(
+            process,
+            get_attempt_counter(*sequence),
+            retained_until,
+        ) {
             Ok(()) => {}
             Err(SequenceError::Repeated) => return Err(Denial::Duplicate),
             Err(SequenceError::BelowWindow) => return Err(Denial::Unavailable),
@@ -147,6 +153,7 @@ impl Schemes {
             serial: handle.serial,
             request: request.clone(),
             record: record.clone(),
+            event: build_holder_event(&request, &record, context.id, *sequence),
             peers,
             signer: None,
             points,
@@ -176,6 +183,7 @@ impl Schemes {
             Err(error) => return self.five_holder.reject_request(context, handle, error),
         };
         let Some(session) = self.five_holder.find_job_session(handle) else { return };
+        context.record_authorization(&session.request, &session.event);
         let nonce = session.signer.insert(signer).get_message();
         let peers = session.peers;
         self.broadcast_point(context, handle.id, &peers, nonce);
@@ -228,16 +236,16 @@ impl Schemes {
             Ok(fragment) => Box::new(fragment),
             Err(error) => return state.abort_session(context, handle, &error),
         };
-        let Some(Session { request, record, .. }) = state.find_job_session(handle) else { return };
-        if let Err(error) =
-            context.record_release(request, record, build_signed_event(request, record, AllHolders))
-        {
-            return state.reject_request(context, handle, error);
-        }
-        state.remove_session(handle);
-        let nonce = state.deferred_points.contains_key(&nonce.context).then(|| Box::new(nonce));
+        let Some(session) = state.remove_session(handle) else { return };
+        let Session { request, record, event, .. } = *session;
         let SessionId { coordinator, attempt_id } = handle.id;
-        context
-            .send_message(coordinator, FiveHolderMessage::Fragment { attempt_id, fragment, nonce });
+        if let Err(error) = context.record_part(Some(attempt_id), &request, &record, event) {
+            let reason = Refusal::Rejected(error);
+            return context.refuse_attempt(coordinator, attempt_id, &request, reason);
+        }
+        let nonce = state.deferred_points.contains_key(&nonce.context).then(|| Box::new(nonce));
+        let audit_delay_us = context.audit_delay.get_delay(context.get_now()).as_micros() as u32;
+        let message = FiveHolderMessage::Fragment { attempt_id, fragment, nonce, audit_delay_us };
+        context.send_message(coordinator, message);
     }
 }

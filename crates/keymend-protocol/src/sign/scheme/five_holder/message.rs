@@ -20,7 +20,13 @@ pub enum FiveHolderMessage {
     /// Round 1 of a holder other than the coordinator. It can overtake [`Self::Start`].
     Point { session_id: SessionId, nonce: Box<NonceMessage> },
     /// Round 2, sent to the coordinator, with round 1 unless a [`Self::Point`] has carried that.
-    Fragment { attempt_id: AttemptId, fragment: Box<Fragment>, nonce: Option<Box<NonceMessage>> },
+    /// `audit_delay_us` is the sender's recent wait for its audit log.
+    Fragment {
+        attempt_id: AttemptId,
+        fragment: Box<Fragment>,
+        nonce: Option<Box<NonceMessage>>,
+        audit_delay_us: u32,
+    },
     /// The sender lacks a seed or a link, or one of its checks failed. Three holders can still sign.
     Abort { attempt_id: AttemptId },
     /// The sender's position in the recipient's updates. The reply is the recipient's own cursor.
@@ -54,7 +60,8 @@ impl From<FiveHolderMessage> for Message {
 pub struct FiveHolderStart {
     /// What to sign.
     pub proposal: Proposal<AllHolders>,
-    /// Counts the five-holder attempts of the coordinator's process.
+    /// Counts the five-holder attempts of the coordinator's process. Its highest byte marks the 2
+    /// holders that need no sync of their audit logs.
     pub sequence: u64,
     /// The seed of each triple of holders.
     pub seed_ids: [SeedId; TRIPLE_COUNT],

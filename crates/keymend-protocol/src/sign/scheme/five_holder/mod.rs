@@ -5,6 +5,7 @@
 
 mod coordinator;
 mod deferral;
+mod exemption;
 mod holder;
 mod message;
 mod replay;
@@ -12,6 +13,7 @@ mod round;
 mod seed;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_crypto::ecdsa::Fragment;
@@ -38,6 +40,8 @@ pub(super) struct FiveHolderState {
     attempts: BTreeMap<AttemptId, Box<coordinator::FiveHolderAttempt>>,
     /// S8: numbers those attempts, so this process never proposes a context twice.
     sequence: u64,
+    /// The recent wait for its audit log that each holder has reported with its last fragment.
+    audit_delays: BTreeMap<NodeId, Duration>,
     /// The sessions of the other coordinators, by coordinator.
     sessions: BTreeMap<NodeId, BTreeMap<AttemptId, Box<holder::Session>>>,
     deferred_points: deferral::DeferredPoints,
@@ -81,7 +85,9 @@ impl Schemes {
             FiveHolderMessage::Point { session_id, nonce } => {
                 self.accept_point(context, sender, session_id, *nonce);
             }
-            FiveHolderMessage::Fragment { attempt_id, fragment, nonce } => {
+            FiveHolderMessage::Fragment { attempt_id, fragment, nonce, audit_delay_us } => {
+                let audit_delay = Duration::from_micros(audit_delay_us.into());
+                self.five_holder.audit_delays.insert(sender, audit_delay);
                 if let Some(nonce) = nonce {
                     self.accept_response(context, sender, attempt_id, *nonce);
                 }

@@ -1,0 +1,64 @@
+//! Runs the writes of the ring, one at a time, without blocking the event loop (S6).
+
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+
+use keymend_store::audit::RingWrite;
+
+#[cfg(target_os = "linux")]
+use super::uring::UringWriter;
+use crate::NodeError;
+use crate::driver::{Event, EventSender};
+
+/// Sends [`Event::ReleasesLogged`] at the end of each write.
+pub(super) enum RingIo {
+    Thread(Sender<RingWrite>, Receiver<io::Result<u64>>),
+    #[cfg(target_os = "linux")]
+    Uring(Box<UringWriter>),
+}
+
+impl RingIo {
+    /// Starts a thread unless `use_io_uring` is set and the system permits it.
+    pub fn new(use_io_uring: bool, events: EventSender) -> Result<Self, NodeError> {
+        #[cfg(target_os = "linux")]
+        if use_io_uring {
+            match UringWriter::new(events.clone()) {
+                Ok(writer) => return Ok(Self::Uring(writer.into())),
+                Err(error) => tracing::info!(%error, "no io_uring; a thread writes the audit ring"),
+            }
+        }
+        let ((write_sender, writes), (results, result_receiver)) =
+            (mpsc::channel::<RingWrite>(), mpsc::channel());
+        let run_writes = move || {
+            for write in writes {
+                let result = write.file.write_all_at(write.get_bytes(), write.offset);
+                drop(results.send(result.map(|()| write.last_number)));
+                events.send_event(Event::ReleasesLogged);
+            }
+        };
+        match thread::Builder::new().name("audit-ring".into()).spawn(run_writes) {
+            Ok(_) => Ok(Self::Thread(write_sender, result_receiver)),
+            Err(cause) => Err(NodeError::System { operation: "start a thread", cause }),
+        }
+    }
+
+    /// After a success, [`Self::take_result`] must return a result before the next call.
+    pub fn submit_write(&mut self, write: RingWrite) -> io::Result<()> {
+        match self {
+            Self::Thread(sender, _) => sender.send(write).map_err(io::Error::other),
+            #[cfg(target_os = "linux")]
+            Self::Uring(writer) => writer.submit_write(write),
+        }
+    }
+
+    /// Returns the `last_number` of the write, once that has ended.
+    pub fn take_result(&mut self) -> Option<io::Result<u64>> {
+        match self {
+            Self::Thread(_, receiver) => receiver.try_recv().ok(),
+            #[cfg(target_os = "linux")]
+            Self::Uring(writer) => writer.take_result(),
+        }
+    }
+}

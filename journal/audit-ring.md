@@ -1,0 +1,53 @@
+# One sync per signature, in a ring
+
+**Problem.** A request waited for up to 4 syncs in series: the running one and its own at a signer, and both again at the coordinator. Each was an append to the JSON log,
+with two thread hand-offs, 5 `statx`, 4 `statfs`, 2 `pread` and a `utimensat`. At 35302c95 the audit threads took a third of a signature's CPU.
+
+## Design
+
+- **Two events.** `authorized` is logged once the request is verified, and outputs wait for it. `signed` keeps its meaning, and nothing waits for it. Moving `signed` itself would have shown an
+  aborted or frozen request as released. A write of the log omits each `authorized` event whose `signed` event it has, so the log hardly grows.
+- **Three of five ECDSA holders sync.** Each holder reports its recent wait with its fragment, and the coordinator exempts the 2 that would finish last.
+- **The ring** takes one `O_DIRECT | O_DSYNC` write per batch. The log follows every 100 ms, so its checks of the file and the volume run once per batch instead of per event.
+  The ring is only an accelerator: without it, the log's own syncs report the same counter.
+
+## Argument
+
+Claim: when a client has a signature, 3 of its signers have its request on stable storage, except for corrupt ones and those whose volumes stalled for 100 ms (D3, as before).
+
+1. *Each part waits.* `record_part` precedes every part and every aggregated signature. If the `signed` event has the request, it looks up the number of the item's `authorized` event, and logs
+   that event if there is none. The earlier call at admission only starts the sync sooner. A part that reaches the queue without a number waits for all events. The check of T9 stays at the release.
+2. *Three signers have the request.* FROST and three-holder ECDSA exempt nobody. With five holders, the exemptions are bits of the sequence number, which the context covers. An honest holder
+   releases its fragment only with 5 equal contexts, of which it has each on the sender's own link. So the 3 or more honest holders have the same bits, and ignore them if more than 2 are set. One of
+   them is not exempt, and no signature exists without its fragment. The replay window ignores these bits, which only makes it refuse more.
+3. *A reported number covers all earlier ones.* One write is in flight, and records take the events in order. An event leaves the queue only in a write, or when the log has synced it. After a failed write,
+   a full ring or a removed file, that ring takes no further write, and the next is created only when the log has synced everything that was submitted to it.
+4. *A durable record stays readable.* The directory entry is synced before the first write. A record takes blocks of its own, so a torn write harms no other. A segment is reused only when the log has synced its
+   last event. The reader drops a record only if an intact record says that the log has synced it.
+5. *A restart loses nothing.* The old ring is replaced only after its replay has been synced, and a stop removes it only after the final sync.
+
+What a crash can now lose is the `signed` event of the last signatures. Their rows have `release=unknown`.
+A ring that another process removes is noticed with the next batch; a kill within those 200 ms loses its newest events. An overwrite of its content is not noticed.
+
+## Who submits the write
+
+A C program wrote 4 KiB about 350 times a second in each of 12 processes on 8 quiet cores, on ext4 without a journal, while other work used the disk. The figures are µs per write in 3 alternating runs. They include 28 to 41 µs for the program's own timer.
+
+| Writer | Process | Kernel workers | Median latency | Submissions that blocked, of 8 stalls |
+|---|---|---|---|---|
+| A thread | 236, 216, 160 | 23, 21, 18 | 534, 445, 337 | 0 |
+| `io_uring` | 118, 94, 84 | 98, 80, 77 | 392, 323, 293 | **1, for 353 ms** |
+| `io_uring` with `IOSQE_ASYNC` (chosen) | 110, 109, 121 | 62, 74, 86 | 340, 353, 391 | 0 |
+
+The stalls froze the backing file of a journaled ext4 for 0.3 s, while another process synced appends. Probably the write's update of the modification time waits for the journal. That would block the event loop (S6).
+**More than half of what `io_uring` saves the process reappears in kernel workers,** which a node's CPU time omits.
+
+## Wrong guesses
+
+- *The ring replaces the spill files.* It is on the stalled volume too, so only a file in memory lets an event survive a kill during a stall. They stay, as does the sync thread.
+- *The first stall test showed that plain `io_uring` never blocks.* Its competing syncs had ended before the stall.
+- *The coordinator can tell each holder whether it must sync.* A corrupt one would tell all of them that they need not.
+
+## Not built
+
+Several writes in flight would save the wait for the running one, up to half of a slow disk's latency. They would cost IOPS where those are scarce.
