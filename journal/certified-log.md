@@ -92,9 +92,8 @@ Each write appends only new changes and the vote. The figures are in `docs/scali
 | Option | Result |
 |---|---|
 | The node sends a complete list once the appends equal the state | Built first. That list took 189 ms on the event loop with 100,000 changes. The storage thread now compacts its own list |
-| Clone the state for HTTP requests after each change | 359 ms. Two copies that merge the new changes take 0.3 ms |
-| Verify a peer's changes in a job | Not built: one entry takes under 1 ms among 5 nodes. A node that catches up on thousands is still silent meanwhile |
-| Authenticate the stored state with the sealing key, and skip its signatures at a start | Not built. A start with 100,000 changes takes 17 s for the stored state alone |
+
+`journal/long-history.md` has the later work on copies, merges and the start.
 
 ### The start of a cell
 

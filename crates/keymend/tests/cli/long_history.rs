@@ -9,6 +9,7 @@ use keymend_crypto::identity::SigningKey;
 use keymend_protocol::cluster::{ClusterState, KeyStatus, LogEntry, SignedChange, VotePhase};
 use keymend_protocol::{KeyId, NodeId, Seed};
 use keymend_testbed::{ClusterOptions, LocalCluster};
+use tokio::sync::oneshot;
 
 use crate::commits::SYNC;
 use crate::fencing::open_directory;
@@ -41,15 +42,24 @@ fn append_history(state: &mut ClusterState, operators: &[SigningKey], voters: &[
 }
 
 /// Runs `operation`, and returns the longest time for which the event loop has not answered a query.
+///
+/// The queries have their own thread, since `operation` blocks its own for seconds.
 async fn measure_longest_pause(
     cluster: &LocalCluster,
     operation: impl Future<Output = ()>,
 ) -> Duration {
-    let client = cluster.create_client(ClientOptions { timeout: TIMEOUT, ..Default::default() });
-    client.get_node_status(NODE_ID).await.unwrap();
-    let (sender, mut receiver) = tokio::sync::oneshot::channel();
-    let queries = tokio::spawn(async move {
-        let mut longest = Duration::ZERO;
+    let (state, (sender, mut receiver)) = (cluster.get_cluster_state(), oneshot::channel());
+    let (ready_sender, ready_receiver) = oneshot::channel();
+    let query_statuses = async move {
+        // This client must not download the history.
+        let options = ClientOptions {
+            timeout: TIMEOUT,
+            sync_interval: Duration::from_hours(1),
+            ..Default::default()
+        };
+        let (client, mut longest) = (Client::new(state, None, options), Duration::ZERO);
+        client.get_node_status(NODE_ID).await.unwrap();
+        ready_sender.send(()).unwrap();
         while receiver.try_recv().is_err() {
             let start = Instant::now();
             client.get_node_status(NODE_ID).await.unwrap();
@@ -57,11 +67,14 @@ async fn measure_longest_pause(
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
         longest
-    });
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let queries = std::thread::spawn(move || runtime.block_on(query_statuses));
+    ready_receiver.await.unwrap();
     operation.await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     sender.send(()).unwrap();
-    queries.await.unwrap()
+    queries.join().unwrap()
 }
 
 /// `KEYMEND_BINARY` selects another executable for the nodes.

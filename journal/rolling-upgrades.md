@@ -1,0 +1,30 @@
+# Rolling upgrades
+
+## Problem
+
+Every release needed all nodes restarted together, and raised the directory format at its first start. A model tester who upgraded one zone at a time
+from 0.2.0-alpha.2 to 0.2.0-alpha.3 could sign with 88 of 200 keys.
+
+## Design
+
+Links already negotiated a format. What was missing was a point before which a new release stores nothing new.
+
+| Option | Result |
+|---|---|
+| Nodes raise their formats once all peers report the new release | Rejected. The rollback would end with the last restart, before anyone has observed the release, and a corrupt node would have a say |
+| A new field of the cluster state | Not needed. Each change's header already names the oldest release that may act on it, and an older node already stops on it (C1) |
+| The **cluster version** is the highest such version, and one record exists only to raise it | Built |
+
+Commands refuse any other change that would raise it. The storage thread raises the directory format before it writes the change that allows that.
+A finalization needs an answer from every node, without an override: it is never urgent, and a silent zone could still run the old release.
+
+## Test
+
+`tests/upgrade/next_release.py` edits the source into a later release. It sends a message that this release cannot decode, writes a file that this release cannot
+parse, and treats one record as new. A Cargo feature would have put that code into the product, and a runtime switch would not be a second build.
+
+One run of debug builds, with 8 nodes in 4 zones and 100 signatures/s: 6,541 signatures, none failed, the slowest in 135 ms. It has not run with 48 nodes.
+
+## Limits
+
+Nothing detects that a developer has changed a message without a new peer format, except `tests/promises/upgrade` with the previous release.
