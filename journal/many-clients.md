@@ -46,3 +46,13 @@ A version with 12 nodes and 400 signatures/s, with an enrollment and a replaceme
 `scenarios/large/growth.toml` adds 48 nodes to 48. On the same machine, 133,382 of 144,101 requests were late in one run, from 0.4 s after the new processes started. The nodes used nearly all 32 cores,
 so this shows only that moves and the setups of a new cell do not yield to signing on a shared machine. No profile separates the two. From 12 to 16 nodes at 400/s, on 8 busy cores, 12 of 9,685 were late.
 The moves have a fixed rate per node. One that follows the delay of signatures, and that yields to a rebuild, should be tried first.
+
+## Whole-cluster commands
+
+`key refresh --all` listed every key first, and each batch with a key of a dead holder waited for its timeout. It now asks whether the holders can take part, and leaves the others for the end.
+With 1,000 keys on 9 local nodes and one destroyed, it took 50.7 s before (one run) and 2.3 to 2.4 s after (3 runs), which is its rate limit. Failing such keys for good was rejected, because a restart of 2 s would then need a second run.
+
+The progress file gained cursors, so a resumed run keeps only the keys after the last one. Results are recorded in the order of the batches for that, so a slow batch holds up the 7 behind it.
+
+The archive's reader kept each key's record. Removing those did not lower its peak with 70,000 keys on 24 cores: 633 MB, against 602 MB before. The segments that all cores had open were the larger part, so it now opens 8, and takes 376 MB.
+A recovery report goes to a file while it arrives. Nothing was run with millions of keys. Imports and restores still keep every key in memory.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use clap::Subcommand;
 use keymend_admin::cluster_status::{ClusterStatus, get_live_node};
 use keymend_admin::text::format_timestamp;
-use keymend_api::{WriteMode, write_file};
+use keymend_api::{WriteMode, write_file_with};
 use keymend_client::Client;
 use keymend_protocol::api::{InspectFilter, KeyState};
 use keymend_protocol::cluster::ClusterState;
@@ -91,8 +91,15 @@ impl Command {
                     let client = context.create_client()?;
                     ClusterStatus::fetch_status(&client).await;
                     get_live_node(&client.get_cluster_state(), node_id)?;
-                    let content = fetch_report(&client, node_id, challenge).await?;
-                    write_file(&file, &[&content], WriteMode::CreatePrivate)?;
+                    // A file without a name leaves no chain codes behind after an interruption.
+                    let mut content =
+                        tempfile::tempfile_in(std::path::absolute(&file)?.with_file_name(""))
+                            .with_context(|| format!("cannot write {file:?}"))?;
+                    fetch_report(context, &client, (node_id, challenge), &mut content).await?;
+                    content.rewind()?;
+                    write_file_with(&file, WriteMode::CreatePrivate, |target| {
+                        io::copy(&mut content, target).map(drop)
+                    })?;
                     Ok(client.get_cluster_state())
                 })?;
                 check_report(context, &state, &file, Some(challenge), Some(node_id))
@@ -101,16 +108,21 @@ impl Command {
     }
 }
 
-/// Returns one line of JSON for each part.
-async fn fetch_report(client: &Client, node_id: NodeId, challenge: [u8; 16]) -> Result<Vec<u8>> {
-    let (mut content, mut cursor) = (Vec::new(), Bytes::new());
+/// Writes one line of JSON for each part.
+async fn fetch_report(
+    context: &Context,
+    client: &Client,
+    (node_id, challenge): (NodeId, [u8; 16]),
+    file: &mut File,
+) -> Result<()> {
+    let (progress, mut cursor) = (context.output.start_counter("saving parts"), Bytes::new());
     loop {
         let (filter, limit) = (InspectFilter::Report, MAX_PART_KEY_COUNT);
         let page = client.inspect_keys(node_id, filter, cursor, limit, Some(challenge)).await?;
-        serde_json::to_writer(&mut content, &page.report_part)?;
-        content.push(b'\n');
+        file.write_all((serde_json::to_string(&page.report_part)? + "\n").as_bytes())?;
+        progress.inc(1);
         if page.is_last {
-            return Ok(content);
+            return Ok(());
         }
         cursor = page.next_cursor;
     }

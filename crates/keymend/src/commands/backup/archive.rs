@@ -32,6 +32,8 @@ pub const OMISSION_FILE_NAME: &str = "omitted-changes.json";
 const TIMESTAMP_FILE_NAME: &str = "timestamps.json";
 const SEGMENT_DIRECTORY_NAME: &str = "keys";
 const SEGMENT_SUFFIX: &str = ".jsonl.zst";
+/// A segment takes about 30 MB while it is read, so one per core could exceed all other memory.
+const MAX_OPEN_SEGMENT_COUNT: usize = 8;
 
 /// The SHA-256 hash of a segment file, in hex. It is also the file's name.
 pub type SegmentId = String;
@@ -223,8 +225,14 @@ impl Archive {
             progress.inc(1);
             result
         };
-        let (results, damaged) = segment_ids.into_par_iter().partition_map(process_file);
-        Ok(Segments { results, damaged })
+        let mut segments = Segments { results: Vec::new(), damaged: BTreeMap::new() };
+        for chunk in Vec::from_iter(segment_ids).chunks(MAX_OPEN_SEGMENT_COUNT) {
+            let (results, damaged): (Vec<_>, Vec<_>) =
+                chunk.par_iter().cloned().partition_map(process_file);
+            segments.results.extend(results);
+            segments.damaged.extend(damaged);
+        }
+        Ok(segments)
     }
 }
 
