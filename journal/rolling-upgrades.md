@@ -23,7 +23,7 @@ A finalization needs an answer from every node, without an override: it is never
 `tests/upgrade/next_release.py` edits the source into a later release. It sends a message that this release cannot decode, writes a file that this release cannot
 parse, and treats one record as new. A Cargo feature would have put that code into the product, and a runtime switch would not be a second build.
 
-One run of debug builds, with 8 nodes in 4 zones and 100 signatures/s: 6,541 signatures, none failed, the slowest in 135 ms. It has not run with 48 nodes.
+Two runs of debug builds, with 8 nodes in 4 zones and 100 signatures/s: 6,541 and 7,578 signatures, none failed, the slowest in 135 and 174 ms. It has not run with 48 nodes.
 
 ## Limits
 
