@@ -138,4 +138,4 @@ A holder's point for the coordinator travels with its fragment. On 12 nodes, a s
 | Attempt | Result |
 |---|---|
 | The timer that sends the point alone ends when the fragment is computed | An unexpectedly slow audit sync would make its holder look silent. It now ends when the fragment leaves the node |
-| Every fragment repeats the point | A corrupt holder that withholds its points then looks responsive, and the fallback took 330 ms at a delay of 30 ms. The point is now repeated only if it was deferred. A holder that sends its point to the coordinator alone has always had that effect |
+| Every fragment repeats the point | A corrupt holder that withholds its points then looks responsive, and the fallback took 330 ms at a delay of 30 ms. The point is now repeated only if it was deferred. A corrupt holder can still send it so, which is a known issue; one that sends its point to the coordinator at once makes no request late |
