@@ -42,6 +42,8 @@ pub fn is_valid_signature(
 pub trait Algebra: Sync {
     /// Evaluates the quadratic through 3 `(index, share)` points with distinct indexes.
     fn interpolate_sharing(&self, points: [(u8, ScalarBytes); 3]) -> Sharing;
+    /// Commits to the quadratic with `coefficients`, constant term first, and evaluates it.
+    fn deal_sharing(&self, coefficients: [ScalarBytes; 3]) -> (Commitments, Sharing);
     /// Multiplies the generator by `secret`.
     fn derive_public_key(&self, secret: &ScalarBytes) -> PointBytes;
     /// Returns the public key of each share, unless a commitment is not a point.
@@ -108,6 +110,13 @@ impl<F: Field> Algebra for Tables<F> {
             let [a, b, c] = points.map(|(index, value)| rows[index][x] * value);
             (a + b + c).encode_scalar()
         })
+    }
+
+    fn deal_sharing(&self, coefficients: [ScalarBytes; 3]) -> (Commitments, Sharing) {
+        let [constant, linear, quadratic] = coefficients.each_ref().map(F::decode_scalar);
+        let evaluate = |x: F| (constant + x * (linear + x * quadratic)).encode_scalar();
+        let commitments = coefficients.each_ref().map(|value| self.derive_public_key(value));
+        (Commitments(commitments), std::array::from_fn(|x| evaluate(F::from(x as u64))))
     }
 
     fn derive_public_key(&self, secret: &ScalarBytes) -> PointBytes {

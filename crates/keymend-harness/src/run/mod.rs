@@ -10,6 +10,7 @@ mod final_state;
 mod layout;
 mod monitor;
 mod node_driver;
+mod offline_keys;
 mod power_loss;
 mod runtime_directory;
 mod slow_disk;
@@ -149,6 +150,13 @@ pub async fn run_scenario(
         keys = transfer::list_keys(&client).await?;
     }
     let started = Instant::now();
+    if scenario.keys.deal_offline {
+        let counts = scenario.keys.split_count(scenario.keys.count);
+        keys = offline_keys::deal_keys_offline(&cluster, &counts).await?;
+        eprintln!("dealt {} keys in {:.1} s", keys.len(), started.elapsed().as_secs_f64());
+        cluster.wait_until_ready(&nodes, READY_TIMEOUT).await?;
+        offline_keys::wait_for_catalogs(&client, &nodes, READY_TIMEOUT).await?;
+    }
     let [startup_cpu_s, ..] = read_cpu_times(&cluster)?.cpu_s;
     create_missing_keys(&client, &scenario, scenario.keys.count, 1, &mut keys).await?;
     let key_creation_s = started.elapsed().as_secs_f64();

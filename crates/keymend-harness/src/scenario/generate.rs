@@ -52,7 +52,13 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         seed,
         duration_s: 0.0,
         cluster,
-        keys: KeySettings { count: key_count, schemes, hottest: None, imported_count: None },
+        keys: KeySettings {
+            count: key_count,
+            schemes,
+            hottest: None,
+            imported_count: None,
+            deal_offline: false,
+        },
         streams: Vec::new(),
         faults: Vec::new(),
         expect: Expectations {

@@ -27,6 +27,10 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<()> {
         check_range(&format!("keys.schemes.{scheme}"), *weight, 0.0, 1e9)?;
     }
     ensure!(keys.schemes.values().sum::<f64>() > 0.0, "keys.schemes has no positive weight");
+    ensure!(
+        !keys.deal_offline || keys.imported_count.is_none(),
+        "keys.deal_offline excludes keys.imported_count"
+    );
     check_range("expect.max_latency_ms", expect.max_latency_ms.unwrap_or(0.0), 0.0, 1e9)?;
     check_range("expect.max_recovery_s", expect.max_recovery_s.unwrap_or(0.0), 0.0, 1e9)?;
     if let Some(rate) = expect.min_best_effort_rate {

@@ -347,6 +347,11 @@ struct StoredExtension {
 }
 
 impl StoredEntry {
+    /// Encodes the entry like [`KeyEntry::encode`], for a tool that fills a test cluster's stores.
+    pub fn encode(&self) -> Zeroizing<Vec<u8>> {
+        Zeroizing::new(crate::encoding::encode_value(&(FORMAT_VERSION, self)))
+    }
+
     /// Decodes the output of [`KeyEntry::encode`], without the released versions.
     pub fn decode(bytes: &[u8]) -> Result<Self, EntryError> {
         Ok(decode_parts(bytes)?.0)
