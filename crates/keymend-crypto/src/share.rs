@@ -1,23 +1,46 @@
 //! Shares that have passed the commitment check.
 
+use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
+
 use crate::{
     Commitments, Curve, Error, Result, SecretScalar, ShareIndex,
     group::{Group, Scalar, dispatch},
     polynomial::evaluate_commitments,
 };
 
+/// Out of range on both curves, so that no computation accepts it.
+static INVALID_SECRET: LazyLock<SecretScalar> =
+    LazyLock::new(|| SecretScalar::from_bytes([0xff; 32]));
+
+/// A value that has the commitments of a share.
+pub type SharedCommitments = Arc<dyn AsRef<Commitments> + Send + Sync>;
+
 /// A share that satisfies `s·G = C_0 + i·C_1 + i²·C_2` for its key's commitments.
 ///
-/// R7: only this type can sign, deal or help a repair. It cannot be deserialized or cloned.
-#[derive(Debug)]
+/// R7: only this type can sign, deal or help a repair. It cannot be deserialized or cloned. The check
+/// precedes its construction or, after [`defer_share_check`], the first use of its secret.
 pub struct VerifiedShare {
     curve: Curve,
     index: ShareIndex,
     secret: SecretScalar,
+    /// Set if the check was deferred.
+    commitments: Option<SharedCommitments>,
+    /// Whether the check has passed.
+    is_valid: AtomicBool,
+}
+
+impl fmt::Debug for VerifiedShare {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut output = formatter.debug_struct("VerifiedShare");
+        output.field("curve", &self.curve).field("index", &self.index);
+        output.field("secret", &self.secret).finish_non_exhaustive()
+    }
 }
 
 impl VerifiedShare {
-    /// The only constructor: it checks `secret` against the decoded `commitments`.
+    /// Checks `secret` against the decoded `commitments`.
     pub(crate) fn new<G: Group>(
         commitments: &[G::Point],
         index: ShareIndex,
@@ -27,7 +50,13 @@ impl VerifiedShare {
         if !G::are_equal(&public_share, &evaluate_commitments::<G>(commitments, index)) {
             return Err(Error::ShareMismatch(index));
         }
-        Ok(Self { curve: G::Scalar::CURVE, index, secret })
+        Ok(Self {
+            curve: G::Scalar::CURVE,
+            index,
+            secret,
+            commitments: None,
+            is_valid: true.into(),
+        })
     }
 
     /// Returns the evaluation point of the share.
@@ -40,10 +69,42 @@ impl VerifiedShare {
         self.curve
     }
 
-    /// Returns the secret value.
-    pub const fn expose_secret(&self) -> &SecretScalar {
+    /// Returns whether the check is deferred, and has not passed yet.
+    pub fn is_check_pending(&self) -> bool {
+        !self.is_valid.load(Relaxed)
+    }
+
+    /// Runs the deferred check, unless it has passed.
+    pub fn finish_check(&self) -> Result<()> {
+        if let Some(commitments) = self.commitments.as_deref().filter(|_| self.is_check_pending()) {
+            verify_share(self.curve, commitments.as_ref(), self.index, self.secret.clone())?;
+            self.is_valid.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Returns the secret value, after [`Self::finish_check`]. If that fails, the result is a
+    /// constant outside the scalar range, which every computation rejects.
+    pub fn expose_secret(&self) -> &SecretScalar {
+        if self.finish_check().is_ok() { &self.secret } else { &INVALID_SECRET }
+    }
+
+    /// Returns the secret value without a check, so that a store can write it again unchanged.
+    pub const fn expose_stored_secret(&self) -> &SecretScalar {
         &self.secret
     }
+}
+
+/// Returns a share whose check against `commitments` precedes its first use.
+///
+/// This is for a share that was verified before it was sealed. `journal/large-stores.md` has the gain.
+pub fn defer_share_check(
+    curve: Curve,
+    commitments: SharedCommitments,
+    index: ShareIndex,
+    secret: SecretScalar,
+) -> VerifiedShare {
+    VerifiedShare { curve, index, secret, commitments: Some(commitments), is_valid: false.into() }
 }
 
 /// Checks `secret` against `commitments` at `index`.

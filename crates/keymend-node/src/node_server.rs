@@ -33,7 +33,8 @@ use crate::server::{
     create_health_router,
 };
 use crate::storage::{
-    AuditWriter, CatalogThread, ClusterStore, MarkerFiles, StoreWriter, StoredData, load_entries,
+    AuditWriter, CatalogThread, ClusterStore, EAGER_ENTRY_COUNT, MarkerFiles, StoreWriter,
+    StoredData, load_entries,
 };
 use crate::{Config, NodeError, NodeHandle};
 
@@ -76,9 +77,7 @@ impl NodeServer {
         let key = SigningKey::from_seed(directory.get_incarnation_seed());
         let acceptor = create_acceptor(config, &key)?;
         let thread_count = config.get_worker_thread_count();
-        let (store, entries) = load_entries(&directory, thread_count)?;
-        let entries: Vec<_> =
-            entries.into_iter().map(|(key_id, entry)| (key_id, Arc::new(entry))).collect();
+        let (store, entries) = load_entries(&directory, thread_count, EAGER_ENTRY_COUNT)?;
         let (mut cluster_store, cluster) = ClusterStore::load_state(&directory, file_state)?;
         let file_changes = std::mem::take(&mut cluster_store.file_changes);
         let is_state_durable = cluster_store.is_loaded_state_durable;
@@ -253,7 +252,8 @@ impl NodeServer {
         self.events.send_event(Event::Stop);
         let result = early_result.or(driver_task.join_next().await).expect("the task was spawned");
         match result.expect("the event loop does not panic") {
-            NodeState::Fenced => Err(NodeError::Fenced(self.node_id)),
+            (_, Some((key_id, cause))) => Err(NodeError::InvalidEntry { key_id, cause }),
+            (NodeState::Fenced, _) => Err(NodeError::Fenced(self.node_id)),
             _ => Ok(()),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use keymend_protocol::KeyId;
@@ -69,13 +70,15 @@ pub fn salvage_shares(
         let result = result.unwrap_or_else(|| read_files(&own_key));
         source_files.extend(result?);
     }
-    let (mut store, entries) = load_entries(&directory, config.get_worker_thread_count())?;
+    let (mut store, entries) =
+        load_entries(&directory, config.get_worker_thread_count(), usize::MAX)?;
     // The node's start stores the changes of the cluster file, because it also logs them.
     let cluster = ClusterStore::read_state(&directory, file_state)?.1;
     directory.raise_format(keymend_store::BASE_DIRECTORY_FORMAT)?;
     let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
 
-    let mut entries: BTreeMap<_, _> = entries.into_iter().collect();
+    let entries = entries.into_iter().map(|(key_id, entry)| (key_id, Arc::unwrap_or_clone(entry)));
+    let mut entries = BTreeMap::from_iter(entries);
     let (mut source_keys, mut salvaged_keys) = (BTreeSet::new(), BTreeSet::new());
     let (mut report, mut replaces_shares) = (SalvageReport::default(), false);
     let mut source_versions = BTreeMap::<KeyId, Vec<Vec<HeldVersion>>>::new();

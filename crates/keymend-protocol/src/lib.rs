@@ -42,6 +42,7 @@ pub mod repair;
 mod report;
 pub mod route;
 mod schedule;
+mod scrub;
 pub mod settle;
 pub mod sign;
 mod signature_cache;

@@ -33,8 +33,9 @@ use crate::releases::{AuditProgress, StallPolicy};
 use crate::report::NodeView;
 use crate::route::{self, AuthorizedRequest, Handler, Origin, Requester, Routes, Service};
 use crate::schedule::{JobResult, Timer};
+use crate::scrub::Scrub;
 use crate::sign::{Planner, SignMessage};
-use crate::sweep::{self, Sweep};
+use crate::sweep::Sweep;
 use crate::{
     Action, Alarm, BootId, ClientRequest, Completion, Context, Counter, Instant, InvariantError,
     KeyId, Limits, LinkId, LinkInfo, NodeId, RequestHandle, StateDigest, Time, WriteId,
@@ -71,6 +72,7 @@ pub struct Node {
     reconciler: Reconciler,
     catalog: Catalog,
     sweep: Sweep,
+    scrub: Scrub,
     erasures: Erasures,
     health: Health,
     audit_witness: AuditWitness,
@@ -96,6 +98,7 @@ impl Node {
             reconciler: Reconciler::new(config.max_repair_rate),
             catalog: Catalog::default(),
             sweep: Sweep::default(),
+            scrub: Scrub::default(),
             erasures: Erasures::default(),
             health: Health::default(),
             audit_witness: AuditWitness::default(),
@@ -110,6 +113,7 @@ impl Node {
             if !entry.is_empty() {
                 node.reconciler.clear_blank();
             }
+            node.scrub.record_loaded_entry(&entry);
             node.context.load_entry(key_id, entry);
             node.dispatch_events();
         }
@@ -184,7 +188,7 @@ impl Node {
                 context.send_response(requester, Ok(Response::Inspection(page)))
             }
             JobResult::HolderCounts(histogram) => self.health.finish_count(context, histogram),
-            JobResult::CorruptKeys(key_ids) => sweep::drop_corrupt_shares(context, key_ids),
+            JobResult::Scrub(result) => self.scrub.handle_result(context, result),
         }
         self.dispatch_events_and_messages();
     }
@@ -225,6 +229,11 @@ impl Node {
         if self.context.state == NodeState::Serving {
             self.reconciler.check_damaged_key(&mut self.context, key_id);
         }
+    }
+
+    /// D1: after [`Action::Exit`], returns the loaded entry that has failed its deferred check, if any.
+    pub fn take_invalid_entry(&mut self) -> Option<(KeyId, crate::key::EntryError)> {
+        self.scrub.invalid_entry.take()
     }
 
     /// D1: any damage can be a share, so the node then vouches for the absence of no creation (V3).
@@ -627,6 +636,7 @@ impl Node {
         self.health.review_health(&mut self.context, &self.reconciler, &self.signing);
         self.erasures.handle_tick(&mut self.context, &self.reconciler);
         self.sweep.start_sweep(&mut self.context, &self.reconciler);
+        self.scrub.handle_tick(&mut self.context);
     }
 
     /// Passes `request` to the subsystem that serves it.
@@ -709,6 +719,7 @@ impl Node {
             lifecycle,
             reconciler,
             sweep,
+            scrub,
             erasures,
             health,
             audit_witness: _,
@@ -722,6 +733,7 @@ impl Node {
             lifecycle,
             reconciler,
             sweep,
+            scrub,
             erasures,
             health,
         }

@@ -33,6 +33,7 @@ pub(crate) struct NodeView<'a> {
     pub(crate) lifecycle: &'a Lifecycle,
     pub(crate) reconciler: &'a Reconciler,
     pub(crate) sweep: &'a Sweep,
+    pub(crate) scrub: &'a crate::scrub::Scrub,
     pub(crate) erasures: &'a Erasures,
     pub(crate) health: &'a health::Health,
 }
@@ -172,10 +173,12 @@ impl NodeView<'_> {
             |time: crate::Instant| (time - self.context.started_at).as_millis() as u64;
         let mut status = RecoveryStatus {
             is_complete: self.reconciler.is_recovery_complete(self.context)
-                && !self.reconciler.is_awaiting_catalog(self.context),
+                && !self.reconciler.is_awaiting_catalog(self.context)
+                && self.scrub.has_verified_loaded_shares(),
             is_catalog_unchecked: self.context.may_overlook_rows(),
             // T7: the guards read this, and a destruction can still be cancelled.
             has_settled_shares: health::has_settled_shares(self.context, self.reconciler)
+                && self.scrub.has_verified_loaded_shares()
                 && self.reconciler.list_missing_shares(self.context).next().is_none(),
             repaired: self.reconciler.repaired_keys.len(),
             pending: self.reconciler.count_pending_range_keys(self.context),

@@ -14,7 +14,7 @@ use crate::reconcile::{RecoveryResult, RecoveryTimer};
 use crate::route::{Requester, RoutingResult, RoutingTimer};
 use crate::sign::{SigningResult, SigningTimer};
 use crate::sweep::SweepTimer;
-use crate::{Action, Completion, Context, Instant, Job, KeyId, LinkId, NodeId, Priority};
+use crate::{Action, Completion, Context, Instant, Job, LinkId, NodeId, Priority};
 
 /// What a timer means, by the subsystem that started it.
 pub(crate) enum Timer {
@@ -53,7 +53,7 @@ pub(crate) enum JobResult {
     HolderCounts(HolderHistogram),
     ReportPart(Requester, InspectionPage),
     /// The keys in which the sweep has found a corrupt share.
-    CorruptKeys(Vec<KeyId>),
+    Scrub(crate::scrub::ScrubResult),
 }
 
 /// Identifies a timer.

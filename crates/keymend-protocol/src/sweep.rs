@@ -1,12 +1,9 @@
-//! The periodic pass that moves and scrubs keys, in slices (R9).
+//! The periodic pass that moves keys, in slices (R9).
 //!
 //! It visits all keys only after a change of the layouts, and otherwise those that await a move.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
-
-use keymend_crypto::verify_share;
 
 use crate::backlog::{MoveBacklog, is_misplaced};
 use crate::cluster::LayoutId;
@@ -15,15 +12,13 @@ use crate::key::{HeldVersion, KeyEntry, KeyRecord};
 use crate::keyring::WriteOwner;
 use crate::lifecycle::Lifecycle;
 use crate::reconcile::Reconciler;
-use crate::schedule::{JobResult, RateLimiter, Timer};
-use crate::{Alarm, Context, Instant, KeyId, NodeId, Priority, health};
+use crate::schedule::{RateLimiter, Timer};
+use crate::{Context, Instant, KeyId, NodeId, health};
 
 const SLICE_INTERVAL: Duration = Duration::from_millis(5);
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
 /// Normally only one live holder of a key moves it. The others help after this long without progress.
 const MOVE_STALL_TIMEOUT: Duration = Duration::from_secs(6);
-/// Shares that are verified again per pass.
-const SCRUB_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Sweep {
@@ -43,7 +38,6 @@ pub(crate) struct Sweep {
     /// drains it whenever it is not empty.
     move_queue: VecDeque<KeyId>,
     move_limiter: RateLimiter,
-    scrubbed_until: Option<KeyId>,
 }
 
 pub(crate) enum SweepTimer {
@@ -93,7 +87,6 @@ impl Sweep {
                 is_queueing_moves: self.move_queue.is_empty(),
             });
             self.backlog.set_target(context.cluster.get_newest_layout());
-            self.scrub_shares(context);
             self.sweep_slice(context, reconciler, KeyId::MIN);
         }
     }
@@ -271,25 +264,6 @@ impl Sweep {
         }
     }
 
-    /// R7: verifies a few shares in memory again. The store scrubs their sealed copies.
-    fn scrub_shares(&mut self, context: &mut Context) {
-        let entries = context
-            .keys
-            .get_entries()
-            .range(self.scrubbed_until.unwrap_or(KeyId::MIN)..)
-            .take(SCRUB_COUNT + 1);
-        let mut entries: Vec<_> = entries.map(|(key_id, entry)| (*key_id, entry.clone())).collect();
-        self.scrubbed_until = entries.get(SCRUB_COUNT).map(|(key_id, _)| *key_id);
-        entries.truncate(SCRUB_COUNT);
-        if entries.is_empty() {
-            return;
-        }
-        context.start_job(Priority::Background, move || {
-            let corrupt = entries.iter().filter(|(_, entry)| !entry.versions.iter().all(is_intact));
-            JobResult::CorruptKeys(corrupt.map(|(key_id, _)| *key_id).collect())
-        });
-    }
-
     pub(crate) fn handle_timer(
         &mut self,
         context: &mut Context,
@@ -312,24 +286,6 @@ impl Sweep {
     ) {
         self.backlog.update_key(key_id, entry);
         self.has_stale_record |= context.has_stale_forwarding_record(&key_id, entry);
-    }
-}
-
-fn is_intact(HeldVersion { record, share, .. }: &HeldVersion) -> bool {
-    let secret = share.expose_secret().clone();
-    verify_share(share.get_curve(), &record.commitments, share.get_index(), secret).is_ok()
-}
-
-/// Removes the corrupt shares of `key_ids` from memory. A stored copy may be intact, so it stays
-/// until a repair replaces it.
-pub(crate) fn drop_corrupt_shares(context: &mut Context, key_ids: Vec<KeyId>) {
-    for key_id in key_ids {
-        let mut entry =
-            KeyEntry::clone(&context.keys.find_durable(&key_id).cloned().unwrap_or_default());
-        entry.versions.retain(is_intact);
-        context.set_durable_entry(key_id, Arc::new(entry));
-        context.raise_alarm(Alarm::ShareCorrupted { key_id });
-        context.emit_event(Event::ShareCorrupted(key_id));
     }
 }
 

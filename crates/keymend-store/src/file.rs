@@ -12,7 +12,7 @@ use crate::error::IoContext;
 use crate::watched_file::{FileStamp, stamp_file};
 
 /// The operations on an open file. Tests substitute an implementation that injects faults.
-pub(crate) trait StorageFile: Send {
+pub(crate) trait StorageFile: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
     /// Fills `buffer`. Bytes past the end of the file read as zero.
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;

@@ -3,12 +3,12 @@
 #[cfg(target_os = "linux")]
 mod writer_watch;
 
-use std::cell::Cell;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
 use crate::file::StorageFile;
@@ -50,7 +50,7 @@ pub(crate) struct WatchedFile {
     file: File,
     path: PathBuf,
     /// The stamp after this process's last write; `None` once the file has changed.
-    expected_stamp: Cell<Option<FileStamp>>,
+    expected_stamp: Mutex<Option<FileStamp>>,
 }
 
 impl WatchedFile {
@@ -59,7 +59,7 @@ impl WatchedFile {
         Self {
             file,
             path: path.to_owned(),
-            expected_stamp: Cell::new(stamp),
+            expected_stamp: Mutex::new(stamp),
             #[cfg(target_os = "linux")]
             writer_watch: None,
         }
@@ -72,6 +72,10 @@ impl WatchedFile {
             writer_watch: writer_watch::WriterWatch::start(&self.path),
             ..self
         }
+    }
+
+    fn lock_stamp(&self) -> MutexGuard<'_, Option<FileStamp>> {
+        self.expected_stamp.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn check_unchanged(&self) -> io::Result<()> {
@@ -92,7 +96,7 @@ impl WatchedFile {
         compute_length: impl FnOnce(u64) -> u64,
         modify: impl FnOnce(&File) -> io::Result<()>,
     ) -> io::Result<()> {
-        let old_length = self.expected_stamp.get().map_or(0, |stamp| stamp.length);
+        let old_length = self.lock_stamp().map_or(0, |stamp| stamp.length);
         let new_length = compute_length(old_length);
         let last_byte = (range.end >= new_length)
             .then(|| self.find_last_data_byte(range.start.min(old_length)))
@@ -105,7 +109,7 @@ impl WatchedFile {
         };
         let stamp = stamp_file(&self.file).ok().filter(|stamp| is_expected_length(stamp.length));
         let is_truncated = last_byte.is_some_and(|offset| self.is_zero_byte(offset));
-        self.expected_stamp.set(stamp.filter(|_| !is_truncated));
+        *self.lock_stamp() = stamp.filter(|_| !is_truncated);
         result
     }
 
@@ -187,10 +191,10 @@ impl StorageFile for WatchedFile {
         if self.writer_watch.as_ref().is_some_and(|watch| watch.has_seen_writer()) {
             return true;
         }
-        if FileStamp::read(&self.path) != self.expected_stamp.get() {
-            self.expected_stamp.set(None);
+        if FileStamp::read(&self.path) != *self.lock_stamp() {
+            *self.lock_stamp() = None;
         }
-        self.expected_stamp.get().is_none()
+        self.lock_stamp().is_none()
     }
 }
 

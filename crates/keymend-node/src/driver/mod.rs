@@ -20,8 +20,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use keymend_protocol::KeyId;
 use keymend_protocol::api::NodeState;
 use keymend_protocol::cluster::VoteResponse;
+use keymend_protocol::key::EntryError;
 use keymend_protocol::link::MergeStep;
 use keymend_protocol::link::PendingVote;
 use keymend_protocol::message::Frame;
@@ -114,8 +116,11 @@ impl Driver {
     }
 
     /// Runs until [`Event::Stop`] or [`Action::Exit`], finishes the writes, and returns the node's
-    /// last state. The caller exempts this future from Tokio's cooperative budget.
-    pub async fn run_loop(mut self, mut receiver: UnboundedReceiver<Event>) -> NodeState {
+    /// last state and invalid entry. The caller exempts this future from Tokio's cooperative budget.
+    pub async fn run_loop(
+        mut self,
+        mut receiver: UnboundedReceiver<Event>,
+    ) -> (NodeState, Option<(KeyId, EntryError)>) {
         let mut events = Vec::new();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let mut is_due = false;
@@ -149,7 +154,7 @@ impl Driver {
         }
         drop((receiver, self.requests, self.pending_merges, self.pending_votes));
         self.links.close_all().await;
-        self.node.get_state()
+        (self.node.get_state(), self.node.take_invalid_entry())
     }
 
     /// Returns when the turn ended, and when the next is due at the latest.

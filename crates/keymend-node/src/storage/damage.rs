@@ -74,7 +74,7 @@ impl DamageTracker {
 /// of it if `accepts_key_loss`. Records of the share file that are readable now are not damage.
 pub fn erase_damage(config: &Config, accepts_key_loss: bool) -> Result<DamageReport, NodeError> {
     let directory = open_directory(config)?.0;
-    let mut store = load_entries(&directory, config.get_worker_thread_count())?.0;
+    let mut store = load_entries(&directory, config.get_worker_thread_count(), usize::MAX)?.0;
     store.examine_damage()?;
     store.sync_erasures()?;
     let report = store.report_damage();

@@ -1,66 +1,51 @@
 //! Reads and verifies a data directory at start-up.
 
 use std::num::NonZeroUsize;
-use std::sync::mpsc;
-use std::thread;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use keymend_protocol::KeyId;
 use keymend_protocol::key::{EntryError, KeyEntry};
 use keymend_store::{DataDirectory, ShareStore};
-use zeroize::Zeroizing;
 
 use super::MarkerFiles;
 use crate::NodeError;
 
-/// The records that one thread verifies at a time. A smaller store starts only one thread.
-const CHUNK_LENGTH: usize = 512;
+/// A start verifies this many entries at once, in about 0.5 s of CPU time, and defers the checks of
+/// the others. So a systematic fault still ends it before the node has a link.
+pub(crate) const EAGER_ENTRY_COUNT: usize = 16_384;
 
-type Chunk = Vec<(KeyId, Zeroizing<Vec<u8>>)>;
-type DecodedEntry = (KeyId, Result<KeyEntry, EntryError>);
+type Entries = Vec<(KeyId, Arc<KeyEntry>)>;
 
-/// Opens the share store, and verifies every share against its commitments (R7).
+/// Opens the share store, and verifies the shares of `eager_count` entries against their commitments.
+/// The others are verified before their first use (R7). The entries are in ascending order.
 ///
 /// D1: an entry that authenticates but is invalid shows a software or processor fault, which the
 /// other holders may share. It is an error, and the store stays unchanged.
 pub(crate) fn load_entries(
     directory: &DataDirectory,
     max_thread_count: NonZeroUsize,
-) -> Result<(ShareStore, Vec<(KeyId, KeyEntry)>), NodeError> {
-    let (result, decoded_entries) = thread::scope(|scope| {
-        let (mut senders, mut threads) = (Vec::new(), Vec::new());
-        let mut chunk_count = 0;
-        let mut submit_chunk = |chunk: Chunk| {
-            let index = chunk_count % max_thread_count;
-            chunk_count += 1;
-            if index == senders.len() {
-                let (sender, chunks) = mpsc::sync_channel::<Chunk>(1);
-                senders.push(sender);
-                threads.push(scope.spawn(move || decode_entries(chunks.into_iter().flatten())));
-            }
-            senders[index].send(chunk).expect("the thread runs until its sender is dropped");
+    eager_count: usize,
+) -> Result<(ShareStore, Entries), NodeError> {
+    let verified_count = AtomicUsize::new(0);
+    let decode_entry = |_: &_, value: &[u8]| {
+        let increment = |count| (count < eager_count).then_some(count + 1);
+        let result = match verified_count.fetch_update(Relaxed, Relaxed, increment) {
+            Ok(_) => KeyEntry::decode(value),
+            Err(_) => KeyEntry::decode_deferred(value),
         };
-        let mut chunk = Chunk::new();
-        let result = ShareStore::open(directory, |key, value| {
-            chunk.push((KeyId(*key), Zeroizing::new(value.to_vec())));
-            if chunk.len() == CHUNK_LENGTH {
-                submit_chunk(std::mem::take(&mut chunk));
-            }
-        });
-        drop(senders);
-        let mut entries = decode_entries(chunk.into_iter());
-        for thread in threads {
-            entries.extend(thread.join().expect("decoding returns errors instead of panicking"));
-        }
-        (result, entries)
-    });
-    let (mut store, report) = result?;
-    let check_entry = |(key_id, result)| match result {
-        Ok(entry) => Ok((key_id, entry)),
-        Err(EntryError::UnsupportedFormat(version)) => {
-            Err(NodeError::UnsupportedEntryFormat(version))
-        }
-        Err(cause) => Err(NodeError::InvalidEntry { key_id, cause }),
+        result.map(Arc::new).map_err(Box::new)
     };
+    let (mut store, report, decoded_entries) =
+        ShareStore::open_decoded(directory, max_thread_count, decode_entry)?;
+    let check_entry =
+        |(key, result): (_, Result<_, Box<EntryError>>)| match result.map_err(|error| *error) {
+            Ok(entry) => Ok((KeyId(key), entry)),
+            Err(EntryError::UnsupportedFormat(version)) => {
+                Err(NodeError::UnsupportedEntryFormat(version))
+            }
+            Err(cause) => Err(NodeError::InvalidEntry { key_id: KeyId(key), cause }),
+        };
     let entries = decoded_entries.into_iter().map(check_entry).collect::<Result<_, _>>()?;
     MarkerFiles::record_new_loss(directory.get_path(), &store);
     if store.is_whole() {
@@ -76,8 +61,4 @@ pub(crate) fn load_entries(
     // and reports the error.
     let _ = store.sync_erasures();
     Ok((store, entries))
-}
-
-fn decode_entries(records: impl Iterator<Item = (KeyId, Zeroizing<Vec<u8>>)>) -> Vec<DecodedEntry> {
-    records.map(|(key_id, value)| (key_id, KeyEntry::decode(&value))).collect()
 }

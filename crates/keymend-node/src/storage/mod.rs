@@ -21,7 +21,7 @@ pub(crate) use cluster::{ClusterStore, StartFile};
 pub use damage::erase_damage;
 pub(crate) use data::StoredData;
 pub(crate) use inventory_marker::MarkerFiles;
-pub(crate) use load::load_entries;
+pub(crate) use load::{EAGER_ENTRY_COUNT, load_entries};
 pub(crate) use writer::{StoreWriter, Write};
 
 use crate::NodeError;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keymend_crypto::{SecretScalar, ShareIndex, VerifiedShare, verify_share};
+use keymend_crypto::{SecretScalar, ShareIndex, VerifiedShare, defer_share_check};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -44,7 +44,7 @@ pub struct HeldVersion {
     pub record: Arc<KeyRecord>,
     /// The strongest known certificate; `None` while the version is only prepared.
     pub certificate: Option<Arc<Certificate>>,
-    /// The share, which has passed the commitment check (R7).
+    /// The share. It passes the commitment check before any use (R7).
     pub share: Arc<VerifiedShare>,
 }
 
@@ -259,7 +259,7 @@ impl KeyEntry {
             record: version.record.clone(),
             certificate: version.certificate.clone(),
             index: version.share.get_index(),
-            share: version.share.expose_secret().clone(),
+            share: version.share.expose_stored_secret().clone(),
         };
         let stored = StoredEntry {
             versions: self.versions.iter().map(store_version).collect(),
@@ -288,20 +288,39 @@ impl KeyEntry {
 
     /// Decodes an entry and verifies every share against its commitments (R7).
     pub fn decode(bytes: &[u8]) -> Result<Self, EntryError> {
+        let entry = Self::decode_deferred(bytes)?;
+        entry.finish_checks()?;
+        Ok(entry)
+    }
+
+    /// Like [`Self::decode`], but the share of a sole settled version is verified before its first
+    /// use, or by [`Self::finish_checks`].
+    pub fn decode_deferred(bytes: &[u8]) -> Result<Self, EntryError> {
         let (stored, extension, erasure_certificate) = decode_parts(bytes)?;
         let mut versions = Vec::with_capacity(stored.versions.len());
-        for version in stored.versions {
-            versions.push(version.verify_share()?);
-        }
-        Ok(Self {
+        versions.extend(stored.versions.into_iter().map(HeldVersion::from));
+        let entry = Self {
             versions,
             successor: stored.successor,
             erasure_certificate,
             has_confirmed_creation: extension.has_confirmed_creation,
             has_repaired_rival: extension.has_repaired_rival,
-            released: (extension.released.into_iter().map(StoredVersion::verify_share))
-                .collect::<Result<_, _>>()?,
-        })
+            released: extension.released.into_iter().map(HeldVersion::from).collect(),
+        };
+        let is_ordinary = entry.versions.len() == 1
+            && entry.get_settled().is_some()
+            && entry.released.is_empty()
+            && entry.erasure_certificate.is_none();
+        if !is_ordinary {
+            entry.finish_checks()?;
+        }
+        Ok(entry)
+    }
+
+    /// Verifies the shares whose check is deferred.
+    pub fn finish_checks(&self) -> Result<(), EntryError> {
+        let mut versions = self.versions.iter().chain(&self.released);
+        Ok(versions.try_for_each(|version| version.share.finish_check())?)
     }
 }
 
@@ -327,12 +346,11 @@ pub struct StoredVersion {
     pub share: SecretScalar,
 }
 
-impl StoredVersion {
-    fn verify_share(self) -> Result<HeldVersion, EntryError> {
-        let Self { record, certificate, index, share } = self;
+impl From<StoredVersion> for HeldVersion {
+    fn from(StoredVersion { record, certificate, index, share }: StoredVersion) -> Self {
         let curve = record.descriptor.scheme.get_curve();
-        let share = Arc::new(verify_share(curve, &record.commitments, index, share)?);
-        Ok(HeldVersion { id: record.compute_version_id(), record, certificate, share })
+        let share = Arc::new(defer_share_check(curve, record.clone(), index, share));
+        Self { id: record.compute_version_id(), record, certificate, share }
     }
 }
 

@@ -141,7 +141,7 @@ impl RangeHelper {
                 record.key_id.0[0],
                 record.holders[0],
                 signatures,
-                share.expose_secret().expose_bytes().as_ptr(),
+                share.expose_stored_secret().expose_bytes().as_ptr(),
             ));
         }
         versions

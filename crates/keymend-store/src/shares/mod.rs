@@ -5,6 +5,7 @@ pub(crate) mod extent;
 pub(crate) mod length;
 mod load;
 mod misread;
+mod parallel_scan;
 mod record;
 mod relocation;
 pub(crate) mod scanner;
@@ -18,15 +19,20 @@ mod tests;
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
+use zeroize::Zeroizing;
+
 pub use self::evidence::DamageReport;
 use self::evidence::Evidence;
 pub use self::extent::FREE_BLOCK;
 use self::length::{PAGE_LENGTH, UNKNOWN_LENGTH, detect_truncation};
+use self::load::LoadedRecords;
+use self::parallel_scan::ParallelScan;
 pub use self::scrub::ScrubReport;
 use self::set_aside::{REWRITTEN_FILE_NAME, set_file_aside};
 use self::slot_file::SlotFile;
@@ -44,11 +50,16 @@ use crate::{DataDirectory, StoreError};
 pub const SHARE_FILE_NAME: &str = "shares";
 /// Bounds the memory of [`ShareStore::rewrite_file`].
 const REWRITE_BATCH_LENGTH: usize = 4096;
+/// One thread of a load scans 1 MiB at a time.
+const SEGMENT_PAGE_COUNT: NonZeroU32 = NonZeroU32::new(256).unwrap();
 /// The maximum length of a value in bytes.
 pub const MAX_VALUE_LENGTH: usize = 64 * 1024;
 
 /// The key of a record. It is authenticated but not encrypted.
 pub type RecordKey = [u8; 40];
+
+/// Keys with their decoded values.
+type Records<V> = Vec<(RecordKey, V)>;
 
 /// A durable map from keys to sealed values. Values are read once, by [`ShareStore::open`].
 ///
@@ -106,12 +117,30 @@ impl ShareStore {
         directory: &DataDirectory,
         mut on_record: impl FnMut(&RecordKey, &[u8]),
     ) -> Result<(Self, OpenReport), StoreError> {
+        let copy_value = |_: &RecordKey, value: &[u8]| Zeroizing::new(value.to_vec());
+        let (store, report, records) =
+            Self::open_decoded(directory, NonZeroUsize::MIN, copy_value)?;
+        records.iter().for_each(|(key, value)| on_record(key, value));
+        Ok((store, report))
+    }
+
+    /// Like [`Self::open`], but returns the decoded current values, in ascending order of key.
+    ///
+    /// Up to `thread_count` threads call `decode_value`, also for values that are not current.
+    pub fn open_decoded<V: Send>(
+        directory: &DataDirectory,
+        thread_count: NonZeroUsize,
+        decode_value: impl Fn(&RecordKey, &[u8]) -> V + Sync,
+    ) -> Result<(Self, OpenReport, Records<V>), StoreError> {
         let path = directory.get_path().join(SHARE_FILE_NAME);
         let mut slot_file = open_slot_file(directory, &path, UNKNOWN_LENGTH)?;
-        let damaged_record_count = load_slot_file(&mut slot_file, &directory.header, &path)?;
+        let (segment_page_count, decode_value) = (SEGMENT_PAGE_COUNT, &decode_value);
+        let scan = ParallelScan { thread_count, segment_page_count, decode_value };
+        let (records, damaged_record_count) =
+            load_slot_file(&mut slot_file, &directory.header, &path, &scan)?;
         // R7: an earlier process may have ended between a rename and the sync of the directory.
         sync_parent_directory(&path)?;
-        slot_file.recover_records(&mut on_record).add_context("load", &path)?;
+        slot_file.file.sync_writes().add_context("load", &path)?;
         let report = OpenReport { record_count: slot_file.index.len(), damaged_record_count };
         let store = Self {
             had_recorded_length: detect_truncation(&*slot_file.file) == Some(false),
@@ -124,7 +153,7 @@ impl ShareStore {
             last_answer_time: None,
             _directory_lock: Arc::clone(&directory.lock),
         };
-        Ok((store, report))
+        Ok((store, report, records))
     }
 
     /// Applies `operations` durably with one `fdatasync`, and one more if the file grows. The last
@@ -312,12 +341,13 @@ fn create_slot_file<V: AsRef<[u8]>>(
     Ok(slot_file)
 }
 
-/// Checks the header and loads the index. Returns the number of damaged records.
-fn load_slot_file(
+/// Checks the header, and loads the index and the values.
+fn load_slot_file<V: Send>(
     slot_file: &mut SlotFile,
     expected_header: &FileHeader,
     path: &Path,
-) -> Result<usize, StoreError> {
+    scan: &ParallelScan<'_, V>,
+) -> Result<LoadedRecords<V>, StoreError> {
     let header = read_header(&*slot_file.file);
     header.map(|header| header.check_matches(expected_header, path)).transpose()?;
     if slot_file.file.get_length().add_context("read", path)? <= extent::BLOCK_SIZE as u64
@@ -327,7 +357,7 @@ fn load_slot_file(
         let first_page = encode_first_page(&expected_header.encode(), UNKNOWN_LENGTH);
         let _ = slot_file.file.write_bytes(0, &first_page);
     }
-    let damaged_record_count = slot_file.load_index().add_context("read", path)?;
+    let (records, damaged_record_count) = slot_file.load_records(scan).add_context("read", path)?;
     // D1: only an intact record, or the absence of damaged ones, shows whose file this is.
     let is_own_file = !slot_file.index.is_empty() || damaged_record_count == 0;
     // A torn write could destroy the records that release 0.1.0 stored in the first page.
@@ -341,7 +371,7 @@ fn load_slot_file(
         // Records do not depend on the header, so a failed repair can wait for the next open.
         let _ = slot_file.file.write_bytes(0, &expected_header.encode());
     }
-    Ok(damaged_record_count)
+    Ok((records, damaged_record_count))
 }
 
 /// Returns the header of a share file, unless it is damaged or unreadable.

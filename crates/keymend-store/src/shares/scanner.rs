@@ -16,9 +16,9 @@ pub(crate) const FIRST_RECORD_BLOCK: u32 = 1;
 const READ_AHEAD_BLOCK_COUNT: u32 = 512;
 
 /// What a scan found in one extent.
-pub(crate) enum ExtentContent {
+pub(crate) enum ExtentContent<V = Zeroizing<Vec<u8>>> {
     /// An authenticated record and its value, which is empty for a tombstone.
-    Record(RecordHeader, Zeroizing<Vec<u8>>),
+    Record(RecordHeader, V),
     /// One [`FREE_BLOCK`].
     Free,
     /// One block without a record header that follows free blocks of its page. Records fill a page from
@@ -28,6 +28,22 @@ pub(crate) enum ExtentContent {
     Zeros,
     /// One other block, with the unauthenticated record header that it starts with, if any.
     Damaged(Option<RecordHeader>),
+}
+
+impl ExtentContent {
+    /// Replaces the value of a record by the result of `convert`.
+    pub(super) fn map_value<V>(
+        self,
+        convert: impl FnOnce(&RecordHeader, &[u8]) -> V,
+    ) -> ExtentContent<V> {
+        match self {
+            Self::Record(header, value) => ExtentContent::Record(header, convert(&header, &value)),
+            Self::Free => ExtentContent::Free,
+            Self::Remnant => ExtentContent::Remnant,
+            Self::Zeros => ExtentContent::Zeros,
+            Self::Damaged(header) => ExtentContent::Damaged(header),
+        }
+    }
 }
 
 pub(crate) struct Scanner<'a> {
@@ -55,9 +71,7 @@ impl<'a> Scanner<'a> {
 
     /// Prepares a scan of all the records in `file`.
     pub(crate) fn from_file(file: &'a dyn StorageFile, cipher: &'a Cipher) -> io::Result<Self> {
-        let block_count = i32::try_from(file.get_length()?.div_ceil(BLOCK_SIZE as u64))
-            .map_err(|_| io::Error::from(io::ErrorKind::FileTooLarge))?;
-        Ok(Self::new(file, cipher, FIRST_RECORD_BLOCK..block_count as u32))
+        Ok(Self::new(file, cipher, FIRST_RECORD_BLOCK..count_blocks(file)?))
     }
 
     /// Returns the block at which the next extent starts.
@@ -137,6 +151,12 @@ impl<'a> Scanner<'a> {
     }
 }
 
+/// Returns the number of blocks in `file`, a partial last one included.
+pub(super) fn count_blocks(file: &dyn StorageFile) -> io::Result<u32> {
+    let block_count = i32::try_from(file.get_length()?.div_ceil(BLOCK_SIZE as u64));
+    block_count.map(i32::cast_unsigned).map_err(|_| io::ErrorKind::FileTooLarge.into())
+}
+
 /// Returns whether `error` is how a bad sector, or a block with a wrong checksum, reads.
 pub(super) fn is_device_error(error: &io::Error) -> bool {
     matches!(
@@ -153,7 +173,7 @@ pub(crate) struct DamageCounter {
 }
 
 impl DamageCounter {
-    pub(crate) fn observe_content(&mut self, content: &ExtentContent) {
+    pub(crate) fn observe_content<V>(&mut self, content: &ExtentContent<V>) {
         let is_damaged = matches!(content, ExtentContent::Damaged(_) | ExtentContent::Remnant);
         let has_header = matches!(content, ExtentContent::Damaged(Some(_)));
         self.record_count +=

@@ -13,6 +13,7 @@ use zeroize::Zeroizing;
 use super::evidence::{Content, Evidence};
 use super::extent::{BLOCK_SIZE, FREE_BLOCK, get_block_offset};
 use super::length::detect_truncation;
+use super::parallel_scan::ParallelScan;
 use super::record::RecordHeader;
 use super::sequence::RESERVATION_LENGTH;
 use super::slot_file::SlotFile;
@@ -26,14 +27,22 @@ type Values = BTreeMap<RecordKey, Vec<u8>>;
 /// Pairs each key with its new value, or with `None` for a deletion.
 type Batch = Vec<(RecordKey, Option<Vec<u8>>)>;
 
+fn create_scan(thread_count: usize, segment_page_count: u32) -> ParallelScan<'static, Vec<u8>> {
+    ParallelScan {
+        thread_count: thread_count.try_into().unwrap(),
+        segment_page_count: segment_page_count.try_into().unwrap(),
+        decode_value: &|_, value| value.to_vec(),
+    }
+}
+
 /// Returns the store, its values and the number of damaged records.
 fn try_open_store(file: &FaultyFile) -> std::io::Result<(SlotFile, Values, usize)> {
     let mut store = SlotFile::new(Box::new(file.clone()), Cipher::new(Zeroizing::new([9; 32])));
-    let damaged_count = store.load_index()?;
-    let mut values = Values::new();
-    store.recover_records(&mut |key, value| {
-        assert!(values.insert(*key, value.to_vec()).is_none())
-    })?;
+    // Segments of 2 pages put boundaries into every test.
+    let (records, damaged_count) = store.load_records(&create_scan(1, 2))?;
+    store.file.sync_writes()?;
+    let values = Values::from_iter(records.iter().cloned());
+    assert_eq!(values.len(), records.len());
     // A node does this too, and ignores a disk that refuses writes.
     let _ = store.sync_erasures();
     Ok((store, values, damaged_count))
@@ -658,4 +667,37 @@ fn overwrites_sync_once_and_reuse_space() {
     let operation_count = file.lock_state().operation_count;
     store.sync_erasures().unwrap();
     assert_eq!(file.lock_state().operation_count, operation_count);
+}
+
+/// The values span up to 5 pages, so records cross and cover segments. Some blocks are damaged.
+#[test]
+fn parallel_load_equals_a_sequential_one() {
+    let mut rng = StdRng::seed_from_u64(0);
+    let file = FaultyFile::default();
+    let mut store = try_open_store(&file).unwrap().0;
+    for _ in 0..20 {
+        let values: Vec<_> = (0..10)
+            .map(|_| ([rng.random_range(0..100); 40], vec![7; 20_000 >> rng.random_range(0..8)]))
+            .collect();
+        let operations = values.iter().map(|(key, value)| WriteOperation::Put { key: *key, value });
+        store.write_batch(&Vec::from_iter(operations)).unwrap();
+    }
+    let mut bytes = file.lock_state().cached_bytes.clone();
+    for value in [0, 1].repeat(20) {
+        let offset = rng.random_range(1..bytes.len() / BLOCK_SIZE) * BLOCK_SIZE;
+        bytes[offset..][..BLOCK_SIZE].fill(value);
+    }
+    let load_file = |scan| {
+        let file = Box::new(FaultyFile::from_bytes(bytes.clone()));
+        let mut store = SlotFile::new(file, Cipher::new(Zeroizing::new([9; 32])));
+        let loaded = store.load_records(&scan).unwrap();
+        let unused = [&store.free_space, &store.zeroed_space]
+            .map(|space| Vec::from_iter(space.list_extents()));
+        (loaded, unused, store.quarantine, store.current_extents, store.block_count)
+    };
+    let expected = load_file(create_scan(1, 1 << 20));
+    assert!(expected.0.0.len() > 50 && expected.0.1 > 5);
+    for (thread_count, segment_page_count) in [(2, 1), (3, 2), (4, 7)] {
+        assert!(load_file(create_scan(thread_count, segment_page_count)) == expected);
+    }
 }

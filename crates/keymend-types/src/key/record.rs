@@ -113,6 +113,12 @@ impl VersionId {
     }
 }
 
+impl AsRef<Commitments> for KeyRecord {
+    fn as_ref(&self) -> &Commitments {
+        &self.commitments
+    }
+}
+
 impl KeyRecord {
     /// Hashes the record. The key ID stands for the descriptor.
     pub fn compute_version_id(&self) -> VersionId {
