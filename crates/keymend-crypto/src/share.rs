@@ -119,3 +119,57 @@ pub fn verify_share(
 ) -> Result<VerifiedShare> {
     dispatch!(curve, G => VerifiedShare::new::<G>(&G::decode_points(&commitments.0)?, index, secret))
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::Quorum;
+    use crate::dealing::{combine_creation, deal_random_secret};
+    use crate::repair::{MaskSeed, RepairContext, compute_contribution};
+
+    struct Record(Commitments);
+
+    impl AsRef<Commitments> for Record {
+        fn as_ref(&self) -> &Commitments {
+            &self.0
+        }
+    }
+
+    /// R7
+    #[test]
+    fn deferred_check_precedes_the_first_use() {
+        let ([first, second, third, fourth, _], mut rng) =
+            (ShareIndex::ALL, ChaCha8Rng::seed_from_u64(0));
+        for curve in Curve::ALL {
+            let dealings = ShareIndex::ALL.map(|dealer| {
+                let dealing = deal_random_secret(curve, &[0; 32], dealer, &mut rng);
+                (dealing.public, dealing.sub_shares[0].clone())
+            });
+            let (commitments, valid) = combine_creation(curve, &[0; 32], first, &dealings).unwrap();
+            let context = RepairContext {
+                cluster_id: [0; 16],
+                record_digest: [0; 32],
+                target: fourth,
+                requester_node_id: 4,
+                requester_incarnation: [0; 16],
+                helpers: Quorum::new([first, second, third]).unwrap(),
+                helper_node_ids: [1, 2, 3],
+            };
+            let seeds = [1, 2].map(|byte| MaskSeed::from_bytes([byte; 32]));
+            for (secret, is_valid) in [(valid.expose_secret(), true), (&dealings[0].1, false)] {
+                let share =
+                    defer_share_check(curve, Arc::new(Record(commitments)), first, secret.clone());
+                assert!(share.is_check_pending());
+                assert_eq!(
+                    compute_contribution(&share, &context, seeds.each_ref()).is_ok(),
+                    is_valid
+                );
+                assert_eq!(share.is_check_pending(), !is_valid);
+                assert_eq!(share.expose_stored_secret(), secret);
+            }
+        }
+    }
+}

@@ -127,6 +127,27 @@ fn survives_power_loss_without_a_leak_or_an_alarm() {
     assert_eq!(scan["planted_found_count"], 2 * 12 + 6 * 15, "{scan}");
 }
 
+/// The stores exceed the entries that a start verifies at once.
+#[test]
+fn keys_that_are_dealt_offline_sign_and_are_repaired() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = "
+        seed = 4
+        duration_s = 1
+        cluster = { node_count = 5, zone_count = 3 }
+        keys = { count = 20000, deal_offline = true, schemes = { ed25519 = 1, bip340 = 1, ecdsa-secp256k1 = 1 } }
+        load = [{ operation = 'sign', rate = 50 }]
+        fault = [{ at_s = 0.2, action = 'replace', nodes = [1] }]";
+    let (code, output) = run_scenario(scenario, directory.path(), &[]);
+    let report = read_report(directory.path());
+    assert!(code == Some(0), "{}\n{output}", report["violation_counts"]);
+    assert!(
+        report["recoveries"][0]["share_count"].as_u64() == Some(20_000),
+        "{}",
+        report["recoveries"]
+    );
+}
+
 /// P3, X2
 #[test]
 fn scan_finds_no_secret_after_an_import_and_a_backup() {

@@ -42,6 +42,9 @@ use crate::{
     client_verifier, link,
 };
 
+/// A start reads this many entries ahead.
+const PREFETCH_COUNT: usize = 128;
+
 /// The settings of a node.
 #[derive(Clone, Copy, Debug)]
 pub struct NodeConfig {
@@ -108,13 +111,18 @@ impl Node {
         let mut entries: Vec<(_, Arc<KeyEntry>)> =
             entries.into_iter().map(|(key_id, entry)| (key_id, entry.into())).collect();
         entries.sort_by_key(|(key_id, _)| *key_id);
-        for (key_id, entry) in entries {
+        for (index, (key_id, entry)) in entries.iter().enumerate() {
+            if index % PREFETCH_COUNT == 0 {
+                crate::key::prefetch_entries(
+                    entries[index..].iter().take(PREFETCH_COUNT).map(|(_, entry)| &**entry),
+                );
+            }
             // An erasure certificate alone shows no other key.
             if !entry.is_empty() {
                 node.reconciler.clear_blank();
             }
-            node.scrub.record_loaded_entry(&entry);
-            node.context.load_entry(key_id, entry);
+            node.scrub.record_loaded_entry(entry);
+            node.context.load_entry(*key_id, entry.clone());
             node.dispatch_events();
         }
         node.reconciler.plan_range_pass(&node.context);

@@ -13,6 +13,10 @@ const INLINE_BUDGET: Duration = Duration::from_micros(500);
 /// Above this busy share, the event loop leaves all jobs to a pool that can use another core.
 const MAX_INLINE_BUSY_SHARE: f32 = 0.7;
 
+/// R9: at their priority, this many threads together weigh less than the event loop. A rebuild has no
+/// work for more.
+const MAX_BACKGROUND_THREAD_COUNT: usize = 8;
+
 /// Runs signing jobs on the event loop while they fit into a turn, which saves two wake-ups each.
 /// The excess goes to a pool, so a hot key can use several cores. Background jobs never run on the
 /// event loop or in that pool (R9).
@@ -54,8 +58,7 @@ impl<J: Send + 'static, R: 'static> Scheduler<J, R> {
             ),
             background_pool: create_pool(
                 Priority::Background,
-                // R9: together, these threads must weigh less than the event loop.
-                (max_thread_count / 2).max(2).min(max_thread_count),
+                max_thread_count.min(MAX_BACKGROUND_THREAD_COUNT),
                 Duration::from_millis(2),
             ),
         }
@@ -122,17 +125,17 @@ mod tests {
 
     /// R9
     #[test]
-    fn runs_background_jobs_on_at_most_half_of_the_threads() {
+    fn runs_background_jobs_on_at_most_eight_threads() {
         let (sender, batches) = mpsc::channel();
         let run_job = |()| {
             thread::sleep(Duration::from_millis(10));
             thread::current().id()
         };
-        let mut scheduler = Scheduler::new(8, run_job, move |_, batch| drop(sender.send(batch)));
+        let mut scheduler = Scheduler::new(32, run_job, move |_, batch| drop(sender.send(batch)));
         (0..100).for_each(|_| scheduler.add_job(Priority::Background, ()));
         scheduler.submit_remaining_jobs(|| false);
         let thread_ids: HashSet<_> = batches.iter().flatten().take(100).collect();
-        assert!(thread_ids.len() <= 4, "{} threads", thread_ids.len());
+        assert!(thread_ids.len() <= 8, "{} threads", thread_ids.len());
     }
 
     #[test]

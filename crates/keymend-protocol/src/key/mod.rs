@@ -5,6 +5,7 @@ mod erasure;
 #[cfg(test)]
 pub(crate) mod fixture;
 
+pub(crate) use entry::prefetch_entries;
 pub use entry::{EntryError, HeldVersion, KeyEntry, StoredEntry, StoredVersion};
 pub use erasure::{Destruction, ErasureCertificate};
 pub use keymend_types::key::*;

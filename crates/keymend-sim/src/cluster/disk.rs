@@ -28,6 +28,8 @@ pub struct Disk {
     pub has_complete_inventory: bool,
     /// R8: whether it has the marker `store-lost`.
     pub has_lost_store: bool,
+    /// R7: whether a start defers the checks of the shares, as it does for a large store.
+    pub defers_share_checks: bool,
 }
 
 impl Disk {
@@ -46,9 +48,10 @@ impl Disk {
 
     /// Passes each entry through its encoding, and skips one that fails to decode.
     pub(super) fn load_entries(&self) -> impl Iterator<Item = (KeyId, KeyEntry)> {
+        let decode =
+            if self.defers_share_checks { KeyEntry::decode_deferred } else { KeyEntry::decode };
         let entries = self.entries.iter();
-        entries
-            .filter_map(|(key_id, entry)| Some((*key_id, KeyEntry::decode(&entry.encode()).ok()?)))
+        entries.filter_map(move |(key_id, entry)| Some((*key_id, decode(&entry.encode()).ok()?)))
     }
 }
 

@@ -190,6 +190,7 @@ impl Cluster {
             catalog: Default::default(),
             has_complete_inventory: false,
             has_lost_store: false,
+            defers_share_checks: false,
         }
     }
 

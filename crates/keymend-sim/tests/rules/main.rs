@@ -11,6 +11,7 @@ mod conditions;
 mod corrupt_peers;
 mod damage;
 mod dealing_errors;
+mod deferred_checks;
 mod erasure;
 mod forwarding;
 mod governance;

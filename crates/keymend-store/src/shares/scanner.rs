@@ -37,7 +37,14 @@ impl ExtentContent {
         convert: impl FnOnce(&RecordHeader, &[u8]) -> V,
     ) -> ExtentContent<V> {
         match self {
-            Self::Record(header, value) => ExtentContent::Record(header, convert(&header, &value)),
+            Self::Record(header, mut value) => {
+                let converted = convert(&header, &value);
+                // `Zeroizing` writes single bytes, twice, which was 14% of a start.
+                let mut bytes = std::mem::take(&mut *value);
+                bytes.fill(0);
+                zeroize::optimization_barrier(bytes.as_slice());
+                ExtentContent::Record(header, converted)
+            }
             Self::Free => ExtentContent::Free,
             Self::Remnant => ExtentContent::Remnant,
             Self::Zeros => ExtentContent::Zeros,
