@@ -32,7 +32,7 @@ pub struct Limits {
     pub stalled_keys_per_tick: usize,
     /// Keys in one range of a rebuild, on average. A helper contributes to at most twice as many.
     pub range_keys: usize,
-    /// Ranges between their request and their fsync.
+    /// Ranges between their request and their fsync. None starts while a quarter has all its answers.
     pub open_ranges: usize,
     /// Repair requests that wait at a helper. The default holds several requesters' windows.
     pub queued_repair_requests: usize,
@@ -122,7 +122,7 @@ impl Default for Limits {
             promoted_tasks_per_slice: 1536,
             stalled_keys_per_tick: 512,
             range_keys: 512,
-            open_ranges: 16,
+            open_ranges: 64,
             queued_repair_requests: 8192,
             contributions_per_second: 20_000,
             swept_keys_per_slice: 256,

@@ -268,12 +268,13 @@ impl NodeView<'_> {
             } else {
                 u64::from_be_bytes(cursor.try_into().map_err(invalid_cursor)?) as usize
             };
-            let remaining = self.reconciler.repaired_keys.get(offset..).unwrap_or_default();
-            let keys: Vec<_> = remaining.iter().take(limit).map(report_key).collect();
+            let repaired_keys = &self.reconciler.repaired_keys;
+            let keys: Vec<_> =
+                repaired_keys.list_keys(offset).take(limit).map(report_key).collect();
             let next_cursor = Bytes::copy_from_slice(&((offset + keys.len()) as u64).to_be_bytes());
             return Ok(InspectionPage {
                 report_part: None,
-                is_last: keys.len() == remaining.len(),
+                is_last: offset + keys.len() >= repaired_keys.len(),
                 keys,
                 next_cursor,
             });

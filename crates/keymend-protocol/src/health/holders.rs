@@ -8,7 +8,7 @@ use super::ShareState;
 use crate::api::Requirement;
 use crate::conclusion::Conclusion;
 use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyRecord};
-use crate::reconcile::Reconciler;
+use crate::reconcile::{KeySet, Reconciler};
 use crate::{Context, KeyId, NodeId};
 
 /// What a responsive node has shown about itself.
@@ -16,14 +16,13 @@ use crate::{Context, KeyId, NodeId};
 pub(super) struct HolderState {
     can_sign: bool,
     pub(super) is_complete: bool,
-    /// The keys of this node whose current share it lacks, in ascending order.
-    missing_keys: Option<Arc<Vec<KeyId>>>,
+    /// The keys of this node whose current share it lacks.
+    missing_keys: Option<Arc<KeySet>>,
 }
 
 impl HolderState {
     pub(super) fn meets_requirement(&self, key_id: &KeyId, requirement: Requirement) -> bool {
-        let has_share =
-            self.missing_keys.as_ref().is_none_or(|keys| keys.binary_search(key_id).is_err());
+        let has_share = self.missing_keys.as_ref().is_none_or(|keys| !keys.contains(key_id));
         has_share && (requirement == Requirement::Share || self.can_sign)
     }
 }
@@ -109,7 +108,7 @@ pub(crate) fn is_key_unrecoverable(
 ) -> bool {
     let has_lost_share = |holder: &&NodeId| {
         let missing_keys = reconciler.get_missing_keys(**holder);
-        missing_keys.is_some_and(|keys| keys.binary_search(key_id).is_ok())
+        missing_keys.is_some_and(|keys| keys.contains(key_id))
             && context.find_condition(**holder).is_some_and(|condition| {
                 condition.shares == ShareState::CompleteExceptUnrecoverable
             })

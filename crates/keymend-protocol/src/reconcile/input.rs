@@ -1,7 +1,7 @@
 //! The reconciler's timers, job results and writes.
 
 use super::Reconciler;
-use super::page::{InventoryPage, send_page};
+use super::page::{InventoryPage, MissingKeys, send_page};
 use super::round::RoundKind;
 use super::view::CheckedView;
 use crate::key::HeldVersion;
@@ -24,7 +24,7 @@ pub(crate) enum RecoveryResult {
     /// The answer to the pull of a peer's process.
     FilledPage(NodeId, Option<BootId>, InventoryPage),
     /// A peer's page, and the keys that it lacks.
-    ComparedPage(NodeId, InventoryPage, Vec<KeyId>),
+    ComparedPage(NodeId, InventoryPage, MissingKeys),
     View(CheckedView),
     Share(RepairTarget, Option<HeldVersion>),
     AnsweredRange(AnsweredRange),

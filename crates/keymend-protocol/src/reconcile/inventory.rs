@@ -13,7 +13,7 @@ use keymend_crypto::THRESHOLD;
 use super::RecoveryTimer;
 use super::pull::Pull;
 use super::ranges::RangePass;
-use super::{ReconcileMessage, Reconciler, RecoveryEvent, compute_layout_tag};
+use super::{KeySet, ReconcileMessage, Reconciler, RecoveryEvent, compute_layout_tag};
 use crate::api::KeyState;
 use crate::cluster::Holders;
 use crate::key::{KeyEntry, Stage, VersionId};
@@ -58,9 +58,8 @@ pub(super) struct PeerInventory {
     pub(super) has_complete_inventory: bool,
     /// R8: the most that the peer has claimed throughout one finished comparison.
     pub(super) compared_claims: PeerClaims,
-    /// The keys of which the peer listed neither this node's settled version nor a higher settled one,
-    /// in ascending order.
-    pub(super) missing_keys: Arc<Vec<KeyId>>,
+    /// The keys of which the peer listed neither this node's settled version nor a higher settled one.
+    pub(super) missing_keys: Arc<KeySet>,
     /// Whether `missing_keys` describes the peer's latest process.
     pub(super) is_compared: bool,
 }
@@ -146,7 +145,7 @@ impl PeerInventory {
 impl Reconciler {
     /// Returns the keys whose current share `holder` lacked in the latest comparison, or `None` if
     /// none has finished with its present process.
-    pub(crate) fn get_missing_keys(&self, holder: NodeId) -> Option<&Arc<Vec<KeyId>>> {
+    pub(crate) fn get_missing_keys(&self, holder: NodeId) -> Option<&Arc<KeySet>> {
         let inventory = self.inventories.get(&holder).filter(|inventory| inventory.is_compared)?;
         Some(&inventory.missing_keys)
     }

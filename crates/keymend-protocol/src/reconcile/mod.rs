@@ -15,6 +15,7 @@ mod input;
 mod intermediate_layouts;
 mod invariant;
 mod inventory;
+mod key_lists;
 mod known_keys;
 mod listing;
 mod page;
@@ -42,6 +43,7 @@ use serde::{Deserialize, Serialize};
 
 pub use completeness::{InventoryMarker, StoreHistory};
 pub(crate) use input::{RecoveryResult, RecoveryTimer, RecoveryWrite};
+pub(crate) use key_lists::KeySet;
 pub use page::{InventoryPage, InventoryRequest};
 pub use release::Absence;
 pub(crate) use release::Release;
@@ -114,7 +116,8 @@ pub(crate) struct Reconciler {
     queue: queue::TaskQueue,
     range_pass: Option<ranges::RangePass>,
     /// The keys that the pass has stored, and that are not yet `recovered`. Each list is sorted.
-    unreported_ranges: Vec<Vec<KeyId>>,
+    unreported_ranges: VecDeque<Vec<KeyId>>,
+    range_review: ranges::RangeReview,
     pub(crate) repairs: Repairs,
     pub(crate) traffic: traffic::Traffic,
     refuted_listing_counts: BTreeMap<IncarnationDigest, usize>,
@@ -141,7 +144,7 @@ pub(crate) struct Reconciler {
     last_boot_round: u64,
     pub(crate) max_repair_rate: Option<u32>,
     /// The keys that were repaired and reported `recovered`, in that order.
-    pub(crate) repaired_keys: Vec<KeyId>,
+    pub(crate) repaired_keys: key_lists::KeyLog,
     pub(crate) last_repair_at: Option<Instant>,
 }
 

@@ -6,7 +6,9 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use serde::{Deserialize, Serialize};
 
 use super::inventory::BUCKET_COUNT;
-use super::{ReconcileMessage, Reconciler, RecoveryResult, VersionList};
+use super::{KeySet, ReconcileMessage, Reconciler, RecoveryResult, VersionList};
+use crate::backlog::is_misplaced;
+use crate::cluster::Placement;
 use crate::entry_map::{EntryMap, Slot};
 use crate::key::{Stage, VersionId};
 use crate::{BootId, Context, KeyId, NodeId};
@@ -53,6 +55,14 @@ pub struct InventoryPage {
     pub has_recovered: bool,
 }
 
+/// The result of [`InventoryPage::compare_keys`].
+#[derive(Default)]
+pub(crate) struct MissingKeys {
+    pub(super) key_ids: KeySet,
+    /// Those whose holders differ in the newest layout.
+    pub(super) misplaced_key_ids: Vec<KeyId>,
+}
+
 impl InventoryPage {
     pub(super) fn get_range(&self) -> (Bound<KeyId>, Bound<KeyId>) {
         (Included(self.start), self.next.map_or(Unbounded, Excluded))
@@ -96,8 +106,26 @@ impl InventoryPage {
         (self.keys, self.next) = (keys, next);
     }
 
+    /// Compares the page of `peer` with this node's `entries`.
+    pub(super) fn compare_keys(
+        &self,
+        entries: &EntryMap,
+        peer: NodeId,
+        newest_layout: Option<&Placement>,
+    ) -> MissingKeys {
+        let slots = self.list_missing_keys(entries, peer);
+        let needs_move = |slot: &&&Slot| {
+            let settled = slot.entry.get_settled().zip(newest_layout);
+            settled.is_some_and(|(held, layout)| is_misplaced(&held.record, layout))
+        };
+        MissingKeys {
+            key_ids: KeySet::from_sorted(&Vec::from_iter(slots.iter().map(|slot| slot.key_id))),
+            misplaced_key_ids: slots.iter().filter(needs_move).map(|slot| slot.key_id).collect(),
+        }
+    }
+
     /// R10: returns the `entries` of which `peer` lists neither the settled version nor a higher one.
-    pub(super) fn list_missing_keys(&self, entries: &EntryMap, peer: NodeId) -> Vec<KeyId> {
+    fn list_missing_keys<'a>(&self, entries: &'a EntryMap, peer: NodeId) -> Vec<&'a Slot> {
         let is_missing = |slot: &&Slot| {
             let index = self.keys.binary_search_by_key(&slot.key_id, |(listed, _)| *listed);
             let is_current = |&(version, stage): &(VersionId, Stage)| {
@@ -109,11 +137,7 @@ impl InventoryPage {
         let is_common = |slot: &&Slot| {
             slot.get_settled_holders().is_some_and(|holders| holders.contains(&peer))
         };
-        self.list_slots(entries)
-            .filter(is_common)
-            .filter(is_missing)
-            .map(|slot| slot.key_id)
-            .collect()
+        self.list_slots(entries).filter(is_common).filter(is_missing).collect()
     }
 }
 

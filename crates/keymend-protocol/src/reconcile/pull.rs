@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::inventory::{BUCKET_COUNT, PeerClaims};
+use super::page::MissingKeys;
 use super::queue::Source;
 use super::view::MAX_VIEW_VERSIONS;
 use super::{
@@ -136,10 +137,11 @@ impl Reconciler {
         }
         pull.phase = PullPhase::Comparing;
         self.traffic.record_answer(context, (peer, stamp), &page, Duration::ZERO);
+        let newest_layout = context.cluster.get_newest_layout().cloned();
         match page.take_snapshot(context.keys.get_entries()) {
-            None => self.accept_page(context, peer, page, Vec::new()),
+            None => self.accept_page(context, peer, page, MissingKeys::default()),
             Some(entries) => context.start_job(Priority::Background, move || {
-                let missing_keys = page.list_missing_keys(&entries, peer);
+                let missing_keys = page.compare_keys(&entries, peer, newest_layout.as_deref());
                 RecoveryResult::ComparedPage(peer, page, missing_keys)
             }),
         }
@@ -156,12 +158,13 @@ impl Reconciler {
         context: &mut Context,
         peer: NodeId,
         page: InventoryPage,
-        missing_keys: Vec<KeyId>,
+        missing_keys: MissingKeys,
     ) {
         let Some(&mut Pull { started_at, claims, .. }) = self.find_pull(peer, &page) else {
             return;
         };
-        let InventoryPage { pull_id, start, next, keys, may_lack_keys, has_recovered, .. } = page;
+        let range = page.get_range();
+        let InventoryPage { pull_id, next, keys, may_lack_keys, has_recovered, .. } = page;
         let is_first_pull =
             !self.inventories.get(&peer).is_some_and(|inventory| inventory.is_synced);
         // R8: the inventory is the union of all peers' lists. Tasks open before the peer counts as heard.
@@ -169,21 +172,16 @@ impl Reconciler {
             self.handle_listing(context, peer, key_id, versions, is_first_pull);
         }
         // L4: no peer lists a key to its former holder, which only sees the key disappear.
-        for key_id in &missing_keys {
-            if context.find_settled(key_id).is_some_and(|held| context.needs_move(&held.record)) {
-                self.check_key_for(context, peer, *key_id);
+        for key_id in missing_keys.misplaced_key_ids {
+            if context.find_settled(&key_id).is_some_and(|held| context.needs_move(&held.record)) {
+                self.check_key_for(context, peer, key_id);
             }
         }
         let inventory = self.inventories.entry(peer).or_default();
         inventory.may_lack_keys = may_lack_keys;
         inventory.update_completion(context, page.has_completed, page.layout_tag);
         inventory.has_complete_inventory = page.has_complete_inventory;
-        let known = &inventory.missing_keys;
-        let find_index = |bound: KeyId| known.partition_point(|key_id| *key_id < bound);
-        let indexes = find_index(start)..next.map_or(known.len(), find_index);
-        if known[indexes.clone()] != missing_keys {
-            Arc::make_mut(&mut inventory.missing_keys).splice(indexes, missing_keys);
-        }
+        Arc::make_mut(&mut inventory.missing_keys).replace_range(range, missing_keys.key_ids);
         let claims = claims.combine_claims(inventory.get_latest_claims(), bool::min);
         if next.is_none() {
             inventory.record_comparison(claims);

@@ -250,8 +250,10 @@ impl Reconciler {
         }
         self.expire_range_requests(context);
         self.advance_range_pass(context);
+        let has_unreviewed_ranges = self.continue_range_review(context);
         self.queue.is_slice_scheduled = false;
-        if self.range_pass.as_ref().is_some_and(|pass| pass.has_started())
+        if has_unreviewed_ranges
+            || self.range_pass.as_ref().is_some_and(|pass| pass.has_started())
             || self.queue.has_queued_tasks()
             || !self.listed.is_empty()
         {

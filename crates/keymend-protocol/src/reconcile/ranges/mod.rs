@@ -17,6 +17,7 @@ use std::time::Duration;
 use self::gaps::Gaps;
 use self::helpers::{Helpers, are_enough};
 use self::plan::Plan;
+pub(super) use self::result::RangeReview;
 use super::{ANSWER_TIMEOUT, Reconciler};
 use crate::api::{WaitList, WaitReason};
 use crate::flow::RequestStamp;

@@ -27,9 +27,15 @@ impl Reconciler {
             .min(context.limits.range_keys)
             .min(rate_limit as usize);
         let open = &self.range_pass.as_ref()?.open;
-        let unanswered = open.values().filter(|range| !range.awaited.is_empty());
+        // R11: a slow helper occupies only its own part of the window.
+        let count_awaited_keys = |range: &OpenRange| {
+            let helper_count = range.awaited.len() + range.responses.len();
+            (range.expected_count * range.awaited.len()).div_ceil(helper_count.max(1))
+        };
+        let answered_count = open.values().filter(|range| range.awaited.is_empty()).count();
         if open.len() >= context.limits.open_ranges
-            || unanswered.map(|range| range.expected_count).sum::<usize>() + key_count > window
+            || answered_count >= context.limits.open_ranges.div_ceil(4)
+            || open.values().map(count_awaited_keys).sum::<usize>() + key_count > window
         {
             return None;
         }

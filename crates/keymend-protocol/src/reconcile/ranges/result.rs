@@ -8,6 +8,17 @@ use crate::reconcile::{Reconciler, RecoveryResult, RecoveryWrite};
 use crate::repair::{CheckedRange, RangeChecker};
 use crate::{AuditEvent, Context, KeyId, Priority};
 
+/// R9: looking up one key's holders costs as much as reporting this many keys without that.
+const KEYS_PER_LOOKUP: usize = 32;
+
+/// How many of the unreported ranges, from the first, remain to be examined.
+#[derive(Default)]
+pub(crate) struct RangeReview {
+    range_count: usize,
+    /// Those of them that a tick has asked for.
+    tick_range_count: usize,
+}
+
 impl RangePass {
     /// Passes the responses of a range to a job.
     pub(super) fn start_check(&mut self, context: &mut Context, range_id: u64) {
@@ -74,7 +85,7 @@ impl Reconciler {
         key_ids.retain(|key_id| context.keys.get_entry(key_id).is_some());
         if !key_ids.is_empty() {
             context.record_event(AuditEvent::RepairedRange { key_ids: key_ids.clone() });
-            self.unreported_ranges.push(key_ids);
+            self.unreported_ranges.push_back(key_ids);
         }
         if let Some(pass) = &mut self.range_pass {
             pass.open.remove(&range_id);
@@ -85,43 +96,75 @@ impl Reconciler {
     /// R6: reports the stored keys that the pulls have confirmed. Between ticks, a range waits for all
     /// responsive peers but one. A tick opens a task for each key for which no page is expected.
     pub(in crate::reconcile) fn report_ranges(&mut self, context: &mut Context, is_tick: bool) {
-        let (mut ranges, reported_count) =
-            (std::mem::take(&mut self.unreported_ranges), self.repaired_keys.len());
-        for key_ids in &mut ranges {
-            let is_pulled = |last: &KeyId| {
-                self.range_pass.as_ref().is_none_or(|pass| last.0[0] < pass.finished_bucket)
-            };
-            let Some(last) = key_ids.last().copied().filter(is_pulled) else { continue };
-            let unheard = self.list_unheard_holders(context, &last);
-            if !is_tick && unheard.iter().filter(|peer| context.is_responsive(**peer)).count() > 1 {
-                continue;
-            }
-            // R11: if no page at all has arrived, the queries of tasks would only follow the pages.
-            let is_link_behind =
-                context.links.get_cell_peers().iter().all(|peer| unheard.contains(peer))
-                    && unheard.iter().any(|peer| context.is_responsive(*peer));
-            let is_awaited = self.range_pass.is_some()
-                || is_link_behind
-                || unheard.iter().any(|peer| self.is_listing_expected(context, *peer, &last));
-            key_ids.retain(|key_id| {
-                let has_task = self.has_task(key_id);
-                if !has_task && (unheard.len() <= 1 || self.has_heard_holders(context, key_id)) {
-                    self.repaired_keys.push(*key_id);
-                } else if !has_task && (is_awaited || !is_tick) {
-                    return true;
-                } else {
-                    self.check_key(context, *key_id);
-                    self.update_task(*key_id, |task| {
-                        (task.has_unreported_repair, task.is_settled) = (true, true)
-                    });
-                }
-                false
-            });
+        let review = &mut self.range_review;
+        review.range_count = self.unreported_ranges.len();
+        if is_tick {
+            review.tick_range_count = review.range_count;
         }
-        ranges.retain(|key_ids| !key_ids.is_empty());
-        self.unreported_ranges = ranges;
+        self.continue_range_review(context);
+    }
+
+    /// R9: examines one slice of the ranges, and returns whether others remain.
+    pub(in crate::reconcile) fn continue_range_review(&mut self, context: &mut Context) -> bool {
+        let (mut cost, reported_count) = (0, self.repaired_keys.len());
+        while self.range_review.range_count > 0
+            && cost < context.limits.promoted_tasks_per_slice
+            && let Some(mut key_ids) = self.unreported_ranges.pop_front()
+        {
+            let RangeReview { range_count, tick_range_count } = &mut self.range_review;
+            let is_tick = *tick_range_count > 0;
+            (*range_count, *tick_range_count) =
+                (*range_count - 1, tick_range_count.saturating_sub(1));
+            cost += self.report_range(context, &mut key_ids, is_tick);
+            self.unreported_ranges.extend((!key_ids.is_empty()).then_some(key_ids));
+        }
         if self.repaired_keys.len() > reported_count {
             self.last_repair_at = Some(context.get_now());
         }
+        let is_unfinished = self.range_review.range_count > 0;
+        if is_unfinished {
+            self.schedule_task_slice(context);
+        }
+        is_unfinished
+    }
+
+    /// Removes the `key_ids` that are reported or get a task. Returns the cost in lookups of a key.
+    fn report_range(
+        &mut self,
+        context: &mut Context,
+        key_ids: &mut Vec<KeyId>,
+        is_tick: bool,
+    ) -> usize {
+        let is_pulled = |last: &KeyId| {
+            self.range_pass.as_ref().is_none_or(|pass| last.0[0] < pass.finished_bucket)
+        };
+        let Some(last) = key_ids.last().copied().filter(is_pulled) else { return 0 };
+        let unheard = self.list_unheard_holders(context, &last);
+        if !is_tick && unheard.iter().filter(|peer| context.is_responsive(**peer)).count() > 1 {
+            return 1;
+        }
+        // R11: if no page at all has arrived, the queries of tasks would only follow the pages.
+        let is_link_behind =
+            context.links.get_cell_peers().iter().all(|peer| unheard.contains(peer))
+                && unheard.iter().any(|peer| context.is_responsive(*peer));
+        let is_awaited = self.range_pass.is_some()
+            || is_link_behind
+            || unheard.iter().any(|peer| self.is_listing_expected(context, *peer, &last));
+        let (needs_lookups, key_count) = (unheard.len() > 1, key_ids.len());
+        key_ids.retain(|key_id| {
+            let has_task = self.has_task(key_id);
+            if !has_task && (!needs_lookups || self.has_heard_holders(context, key_id)) {
+                self.repaired_keys.push(*key_id);
+            } else if !has_task && (is_awaited || !is_tick) {
+                return true;
+            } else {
+                self.check_key(context, *key_id);
+                self.update_task(*key_id, |task| {
+                    (task.has_unreported_repair, task.is_settled) = (true, true)
+                });
+            }
+            false
+        });
+        if needs_lookups { key_count } else { key_count.div_ceil(KEYS_PER_LOOKUP) }
     }
 }
