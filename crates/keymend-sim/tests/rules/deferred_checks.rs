@@ -20,7 +20,6 @@ fn start_with_keys() -> (Cluster, Vec<CertifiedRecord>, Disk) {
     keys.sort_by_key(|key| key.record.key_id);
     cluster.run_for(5 * SECOND);
     let disk = Disk { defers_share_checks: true, ..cluster.snapshot_disk(NODE_ID) };
-    cluster.set_job_time(NODE_ID, SECOND / 10);
     (cluster, keys, disk)
 }
 
@@ -28,6 +27,7 @@ fn start_with_keys() -> (Cluster, Vec<CertifiedRecord>, Disk) {
 fn node_signs_before_all_shares_are_checked_and_completes_afterwards() {
     let (mut cluster, keys, disk) = start_with_keys();
     cluster.restore_disk(NODE_ID, &disk);
+    cluster.set_job_time(NODE_ID, SECOND / 10);
     cluster.run_for(4 * SECOND);
     [4, 5].into_iter().for_each(|id| cluster.crash_node(NodeId(id)));
     cluster.sign_with_key(NODE_ID, &keys[199]).unwrap();
@@ -45,6 +45,7 @@ fn invalid_share_stops_the_node_before_it_completes_and_is_kept() {
     let (curve, index) = (version.share.get_curve(), version.share.get_index());
     version.share = defer_share_check(curve, version.record.clone(), index, secret.clone()).into();
     cluster.restore_disk(NODE_ID, &disk);
+    cluster.set_job_time(NODE_ID, SECOND / 10);
     cluster.wait_until("node 1 has stopped", |cluster| {
         !cluster.is_running(NODE_ID) || {
             assert!(!get_recovery(cluster, NODE_ID).is_complete);
