@@ -42,6 +42,25 @@ A C program wrote 4 KiB about 350 times a second in each of 12 processes on 8 qu
 The stalls froze the backing file of a journaled ext4 for 0.3 s, while another process synced appends. Probably the write's update of the modification time waits for the journal. That would block the event loop (S6).
 **More than half of what `io_uring` saves the process reappears in kernel workers,** which a node's CPU time omits.
 
+## Whole nodes
+
+15 nodes signed the custody mix at 1,250/s on 3,000 Zipf keys, on 8 Ice Lake cores with IFMA, in alternating runs. **Other work loaded the machine and its disk** (load average 50 to 120 on 32 cores).
+The new build is 50edee6d without LTO. It has other changes too, so these figures are not the gain of this design by itself.
+
+| Case | Build | CPU per signature, µs | Median, ms | Maximum, ms |
+|---|---|---|---|---|
+| 15 s | 35302c95 | 3,551, 3,637, 3,542 | 10.4, 10.4, 10.0 | 55, 48, 109 |
+| | New | 2,745, 2,899, 2,981 | 3.1, 3.6, 3.8 | 37, 30, 25 |
+| 6 s, at the highest load | 35302c95 | 3,512, 3,546, 3,292 | 10.0, 6.9, 11.1 | 58, 79, 261 |
+| | New | 3,223, 3,149, 3,077 | 6.1, 21.3, 4.5 | 65, 136, 123 |
+| | New, with a thread | 3,451, 3,314, 3,204 | 8.7, 15.4, 6.2 | 109, 159, 62 |
+| 6 s, 3 ms added to each sync | 42ad64d7 | 4,104, 4,349 | 29.1, 31.9 | 97, 121 |
+| | New | 3,276, 3,255 | 10.0, 12.8 | 46, 95 |
+| 6 s, 180 ms added in one zone | New | 3,288, 3,257, 3,430 | 5.5, 5.6, 9.1 | 110, 108, 127 |
+
+No request was late. The targets of half the CPU, 2.5 ms, and 7 ms with slow syncs **were not reached in these runs**. In one profile of a whole run with its key creation, the audit thread had
+1.0% of the samples, and the event loops 34%. The bound for the log is 3 ring writes of about 150 µs each, kernel workers included.
+
 ## Wrong guesses
 
 - *The ring replaces the spill files.* It is on the stalled volume too, so only a file in memory lets an event survive a kill during a stall. They stay, as does the sync thread.
