@@ -10,7 +10,7 @@ to the same 3. The SDK, the forwarder and the planner each had their own estimat
 
 - `response_time.rs`: a peer's response time is the median of 5 samples, or its latest sample or oldest unanswered request if that is longer. It never decays, so an avoided peer is probed.
 - `decision.rs`: take the cheapest timely plan, and hedge after a third of the slack.
-- `delegation.rs`: the SDK and the forwarder count a coordinator's rise in response time 3 times, and the wait at a responsive one half. That gives 42 ms after the probe, and 150 ms.
+- `delegation.rs`: the SDK counts a coordinator's rise in response time 3 times, and the wait at a responsive one half. That gives 42 ms after the probe, and 150 ms.
 
 The SDK samples probes, not signatures. A signature's duration says more about its key's signers than about its coordinator.
 
@@ -38,6 +38,26 @@ Each rule was then disabled in turn:
 | No penalty for an overtaken node | 4 | 2 | 1 | 49 | Deleted. In 4 further seeds, lossy fell from 32 to 19 in total, and cut from its peers rose from 102 to 145, through one seed. A lossy signer had healthy coordinators penalized |
 | No second node in the last hedge | 4 | 2 | 1 | 31 | Kept for 2 silent holders far away (S5), which these runs lack |
 
+## Measurements on real processes
+
+A draft of the new planner, with the cheaper VOLE and the audit ring, on a 32-core EPYC without IFMA. Each row is one run, with no run of the earlier code beside it, on a host that took
+away much of the CPU time: a run of 22 s has 700 core-seconds. So these figures locate the late requests, and measure no gain.
+
+| Scenario | Late or failed | When | Steal time, s |
+|---|---|---|---|
+| `zone-slow-disks` | 0 | | 0.1 |
+| `node-packet-loss` | 0 | | 2.8 |
+| `zone-packet-loss` | 0 | | 107 |
+| `zone-cut`, for 15 s | 152 | 10 s into the cut, 135 on the hottest key; none at its start or end | 108 |
+| `zone-rebuild` | 1,537 | 1,536 in the last second of the load. The rebuild took 9.8 s | 110 |
+| `zone-rebuild-burst` | 8,051 | For 2 s after the loss, and during the burst | 146 |
+| `zone-delay` | 31,326 | Throughout. Signers awaited 39,440 VOLEs, and 11,609 hedges were deferred for congestion | 265 |
+
+`zone-delay` is worse than any earlier run, and the steal time may or may not explain that. Slow-zone nodes refused requests as coordinators, so the SDK still reached them. The likely
+path is a retry after the other 3 holders have refused, since a pass tries every reachable holder.
+
+A scale model (12 nodes on 8 Ice Lake cores with IFMA, the faults of `zone-faults-in-turn.toml`) had no late request in one run at 1,100/s and one at 1,500/s, with maxima of 164 and 282 ms.
+
 ## What failed
 
 - **The routing alone gained nothing on real processes.** `zone-faults-in-turn.toml` on a 32-core EPYC without IFMA, with the earlier planner and VOLE, 3 runs each: 7,977 to 14,395 late requests before, and 10,874 to 20,769 after. The machine was
@@ -50,12 +70,14 @@ Each rule was then disabled in turn:
 
 ## Counts
 
-This is no reduction. The SDK's routing and hedging had 27 named constants and has 26; the forwarder keeps 4; the shared modules had 3 and have 9.
+This is no reduction. The SDK's routing and hedging had 27 named constants and has 26; the forwarder keeps 4; the shared modules had 3 and have 11, of which 2 serve only the forwarder and the earlier rules.
 
 Seven SDK rules are gone: the minimum round trip as a rank, the 8 samples of a distant node, the smoothed round trip, the hedge at a fixed silence, the global hedge delay, the penalty for an overtaken node, and the overload's own budget and cutoff.
 Seven are new: the selection by response time, probes of avoided nodes, the hedge by slack, probes of the other holders, the check for 3 other holders, no forwarding of a proved overload, and `retry_after_ms`.
 
 ## Open
 
+- The forwarder still decides with `plan_attempts`. A version on `delegation.rs` passed the routing and forwarding tests, but needs the new planner's probes.
+- With 24 ms between zones and the draft planner, the lossy zone has 2 to 7 late calls per seed in virtual time. The tests cover only 2 and 8 ms.
 - A zone that reaches the client but not its peers is found only after 150 ms. Its coordinators know earlier, and should refuse.
 - The three known issues of slow uplinks remain. A probe waits behind the uploads, so the predictor cannot tell a full uplink from a slow node.
