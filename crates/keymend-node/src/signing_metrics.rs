@@ -2,7 +2,7 @@
 
 use keymend_protocol::attempts::Cause;
 use keymend_protocol::sign::{Method, Urgency};
-use keymend_protocol::{Counter, DropCause};
+use keymend_protocol::{Counter, DropCause, HedgeDeferral};
 use prometheus_client::metrics::counter::{self, ConstCounter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
@@ -10,11 +10,13 @@ use prometheus_client::registry::Registry;
 type CounterFamily = Family<Vec<(&'static str, &'static str)>, counter::Counter>;
 
 pub(crate) fn register_signing_metrics(registry: &mut Registry, counters: &[(Counter, u64)]) {
-    let [attempts, forwards, refusals, drops, voles]: [CounterFamily; 5] = Default::default();
+    let [attempts, deferrals, forwards, refusals, drops, voles]: [CounterFamily; 6] =
+        Default::default();
     let mut queue_us = 0;
     // Prometheus cannot see the increase with which a series starts.
     let initial = [
         Counter::Attempts(Method::Frost, Cause::First),
+        Counter::DeferredHedges(HedgeDeferral::Congestion),
         Counter::Forwards(Cause::First),
         Counter::SignerRefusals("busy"),
         Counter::RequestedVoles(Urgency::Awaited),
@@ -25,6 +27,7 @@ pub(crate) fn register_signing_metrics(registry: &mut Registry, counters: &[(Cou
             Counter::Attempts(method, cause) => {
                 (&attempts, vec![("method", method.get_label()), get_cause_label(cause)])
             }
+            Counter::DeferredHedges(reason) => (&deferrals, vec![get_deferral_label(reason)]),
             Counter::Forwards(cause) => (&forwards, vec![get_cause_label(cause)]),
             Counter::SignerRefusals(reason) => (&refusals, vec![("reason", reason)]),
             Counter::DroppedRequests(cause) => (&drops, vec![get_drop_label(cause)]),
@@ -37,6 +40,7 @@ pub(crate) fn register_signing_metrics(registry: &mut Registry, counters: &[(Cou
         family.get_or_create(&labels).inc_by(value);
     }
     registry.register("sign_attempts", "Signing attempts started as coordinator", attempts);
+    registry.register("deferred_hedges", "Requests whose due hedge had to wait", deferrals);
     registry.register("forwarded_requests", "Requests sent to a holder", forwards);
     registry.register("signer_refusals", "Attempts that a signer refused", refusals);
     registry.register("requested_voles", "VOLEs requested for three-holder ECDSA", voles);
@@ -54,6 +58,15 @@ fn get_cause_label(cause: Cause) -> (&'static str, &'static str) {
         Cause::Overload => "overload",
     };
     ("cause", value)
+}
+
+fn get_deferral_label(reason: HedgeDeferral) -> (&'static str, &'static str) {
+    let value = match reason {
+        HedgeDeferral::Congestion => "congestion",
+        HedgeDeferral::Unconfirmed => "unconfirmed",
+        HedgeDeferral::Budget => "budget",
+    };
+    ("reason", value)
 }
 
 fn get_drop_label(cause: DropCause) -> (&'static str, &'static str) {

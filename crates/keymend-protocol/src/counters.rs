@@ -15,6 +15,8 @@ const LOGGED_REQUESTS_PER_SECOND: u32 = 10;
 pub enum Counter {
     /// The attempts that this node started as coordinator.
     Attempts(Method, Cause),
+    /// The requests whose hedge was due and had to wait, by the first reason.
+    DeferredHedges(HedgeDeferral),
     /// The times that this node forwarded a request to a holder.
     Forwards(Cause),
     /// The refusals that ended one of its attempts, by reason.
@@ -25,6 +27,17 @@ pub enum Counter {
     RequestedVoles(crate::sign::Urgency),
     /// The total time that admitted signing requests waited in the queue, in microseconds.
     QueueMicroseconds,
+}
+
+/// Why a coordinator starts no hedge beside a late attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum HedgeDeferral {
+    /// Any other attempt would be nearly as late.
+    Congestion,
+    /// A signer of the hedge has yet to answer a probe.
+    Unconfirmed,
+    /// The budget has too few tokens, or the key's holders have too many open fallbacks.
+    Budget,
 }
 
 /// Why a coordinator dropped a request.

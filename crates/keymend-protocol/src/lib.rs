@@ -57,7 +57,7 @@ pub use action::{
 pub use audit_witness::AuditCheckpoint;
 pub use client_verifier::{ClientRequest, ClientVerifier};
 pub(crate) use context::Context;
-pub use counters::{Counter, DropCause};
+pub use counters::{Counter, DropCause, HedgeDeferral};
 pub use ecdsa_mode::EcdsaMode;
 pub use entropy::EntropySource;
 pub use invariant::InvariantError;

@@ -94,7 +94,7 @@ impl Node {
     ) -> Self {
         let context = Context::new(&config, identity, cluster, entropy, time);
         let mut node = Self {
-            signing: Planner::default(),
+            signing: Planner::new(&context.limits),
             listings: Listings::default(),
             routes: Routes::default(),
             lifecycle: Lifecycle::new(&context),
@@ -706,7 +706,7 @@ impl Node {
     }
 
     fn handle_sign_message(&mut self, sender: NodeId, message: SignMessage) {
-        let is_recovered = matches!(message, SignMessage::Probe)
+        let is_recovered = matches!(message, SignMessage::Probe { .. })
             && self.reconciler.is_recovery_complete(&self.context);
         self.signing.handle_message(&mut self.context, sender, message, is_recovered);
     }

@@ -173,8 +173,8 @@ fn derive_rare_messages(message: &Message) -> Vec<Message> {
                     setup_id: keymend_crypto::ecdsa::SetupId([1; 32]),
                     numbers: 1..=2,
                 }),
-                SignMessage::Probe,
-                SignMessage::ProbeAck { is_recovered: true, is_idle: false },
+                SignMessage::Probe { sent_us: 1 },
+                SignMessage::ProbeAck { sent_us: 1, job_delay_us: 2, is_recovered: true },
                 SignMessage::Setup {
                     generation: 1,
                     is_urgent: true,

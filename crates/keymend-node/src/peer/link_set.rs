@@ -345,8 +345,11 @@ mod tests {
     async fn writes_a_link_at_once_and_then_once_per_interval() {
         let (mut links, _events) = create_link_set();
         let (link_id, _receiver) = open_link(&mut links).await;
-        let frame =
-            Frame { state_tag: 0, load: Default::default(), message: SignMessage::Probe.into() };
+        let frame = Frame {
+            state_tag: 0,
+            load: Default::default(),
+            message: SignMessage::Probe { sent_us: 0 }.into(),
+        };
         let (start, interval) = (Instant::now(), Duration::from_millis(10));
         for (elapsed_ms, expected_deadline) in [(0, None), (1, Some(start + interval)), (10, None)]
         {
@@ -371,8 +374,11 @@ mod tests {
         let (mut links, mut events) = create_link_set();
         let (link_id, mut sender) = open_link(&mut links).await;
         for state_tag in 0..FRAME_COUNT {
-            let frame =
-                Frame { state_tag, load: Default::default(), message: SignMessage::Probe.into() };
+            let frame = Frame {
+                state_tag,
+                load: Default::default(),
+                message: SignMessage::Probe { sent_us: 0 }.into(),
+            };
             sender.get_queue(Priority::Background).push_frame(|buffer| frame.encode_into(buffer));
         }
         tokio::spawn(async move {

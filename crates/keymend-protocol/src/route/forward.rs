@@ -14,7 +14,6 @@ use crate::key::NameVotes;
 use crate::key::VersionId;
 use crate::link::HEARTBEAT_INTERVAL;
 use crate::schedule::{Timer, TimerId};
-use crate::sign::SignMessage;
 use crate::verdict::{Denial, KeyEvidence};
 use crate::{Context, Counter, Instant, NodeId};
 
@@ -271,8 +270,7 @@ impl Routes {
         context.start_timer(WATCH_INTERVAL, RoutingTimer::Watch(holder));
         let round_trip = context.links.get_round_trip(holder);
         context.get_health(holder).set_link_round_trip(round_trip);
-        // Unlike a signer's probe, this waits for a link that is being dialed.
-        context.send_request(holder, SignMessage::Probe);
+        context.probe_peer(holder);
         let now = context.get_now();
         let is_silent =
             |holder| context.peer_health.get(holder).is_some_and(|health| health.is_silent(now));

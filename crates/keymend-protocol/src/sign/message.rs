@@ -42,11 +42,11 @@ pub enum SignMessage {
     FiveHolder(FiveHolderMessage),
     /// The sender will not contribute to an attempt.
     Refusal { attempt_id: AttemptId, reason: Refusal },
-    /// Asks for [`Self::ProbeAck`], to learn whether the recipient is silent (S5).
-    Probe,
-    /// Answers a probe. Until its recovery and its setups are complete, a node would refuse many attempts.
-    /// It `is_idle` without an unfinished signing job.
-    ProbeAck { is_recovered: bool, is_idle: bool },
+    /// Asks for [`Self::ProbeAck`], to measure the recipient's response time (S5).
+    Probe { sent_us: u64 },
+    /// Answers the probe of `sent_us`, with the age of the sender's oldest unfinished signing job.
+    /// Until its recovery and its setups are complete, a node would refuse many three-holder attempts.
+    ProbeAck { sent_us: u64, job_delay_us: u32, is_recovered: bool },
     /// A step of the pairwise ECDSA setup. The initiator numbers its exchanges in `generation`.
     Setup { generation: u64, is_urgent: bool, step: Box<SetupStep> },
     /// A message about the pool of VOLEs between the two nodes.
@@ -60,6 +60,30 @@ impl SignMessage {
             Self::FrostShare { attempt_id, .. }
             | Self::EcdsaFragment { attempt_id, .. }
             | Self::FiveHolder(FiveHolderMessage::Fragment { attempt_id, .. }) => Some(*attempt_id),
+            _ => None,
+        }
+    }
+
+    /// Returns the attempt that this message proposes.
+    pub(crate) fn find_proposed_attempt(&self) -> Option<AttemptId> {
+        match self {
+            Self::FrostStart(start) => Some(start.proposal.attempt_id),
+            Self::EcdsaStart { proposal, .. } => Some(proposal.attempt_id),
+            Self::FiveHolder(FiveHolderMessage::Start(start)) => Some(start.proposal.attempt_id),
+            _ => None,
+        }
+    }
+
+    /// Returns the attempt of `coordinator` to whose proposal this can be the first response.
+    pub(crate) fn find_answered_attempt(&self, coordinator: NodeId) -> Option<AttemptId> {
+        match self {
+            Self::FrostShare { attempt_id, .. }
+            | Self::Refusal { attempt_id, .. }
+            | Self::FiveHolder(FiveHolderMessage::Abort { attempt_id }) => Some(*attempt_id),
+            Self::EcdsaRound1 { session_id, .. }
+            | Self::FiveHolder(FiveHolderMessage::Point { session_id, .. }) => {
+                (session_id.coordinator == coordinator).then_some(session_id.attempt_id)
+            }
             _ => None,
         }
     }

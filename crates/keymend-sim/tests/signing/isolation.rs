@@ -341,42 +341,43 @@ fn key_is_on_time_after_a_pause_beside_saturated_signers() {
     assert!(latency < DEADLINE, "{latency:?}");
 }
 
+#[test]
+fn key_is_on_time_after_a_cut_beside_saturated_signers() {
+    let latency = measure_other_key_with(saturate_pair, |cluster, index, coordinator, key| {
+        interrupt_other_key(cluster, index, (coordinator, key), |cluster, pair, is_active| {
+            if is_active { cut_pair(cluster, pair) } else { cluster.heal_partitions() }
+        })
+    });
+    assert!(latency < DEADLINE, "{latency:?}");
+}
+
+#[test]
+fn single_request_is_on_time_beside_batches_on_three_slow_holders() {
+    let mut fixture = Fixture::with_job_time(Scheme::EcdsaSecp256k1, 3 * JOB_TIME);
+    fixture.keep_three_holders();
+    let Fixture { cluster, key, .. } = &mut fixture;
+    let client = cluster.get_client_key().clone();
+    for node_id in cluster.list_running_nodes() {
+        send_batch(cluster, node_id, &client, key, 400);
+    }
+    cluster.run_for(Duration::from_secs(2));
+    let latency = (0..5).map(|_| fixture.sign_payload()).max().unwrap();
+    assert!(latency < DEADLINE, "{latency:?}");
+}
+
+#[test]
+fn newly_saturated_signers_delay_no_other_key() {
+    let latency = measure_other_key_with(saturate_pair, |cluster, index, coordinator, key| {
+        Vec::from_iter(
+            (index < 200 && index % 10 == 0).then(|| cluster.send_sign_request(coordinator, key)),
+        )
+    });
+    assert!(latency < Duration::from_secs(1), "a request has failed: {latency:?}");
+    assert!(latency < DEADLINE, "{latency:?}");
+}
+
 mod known_issues {
     use super::*;
-
-    /// A pair counts as slow for 4 s after its cut, and all slow keys share one window.
-    #[test]
-    #[should_panic(expected = "known issue: a healed pair waits behind saturated signers")]
-    fn key_is_on_time_after_a_cut_beside_saturated_signers() {
-        let latency = measure_other_key_with(saturate_pair, |cluster, index, coordinator, key| {
-            interrupt_other_key(cluster, index, (coordinator, key), |cluster, pair, is_active| {
-                if is_active { cut_pair(cluster, pair) } else { cluster.heal_partitions() }
-            })
-        });
-        assert!(
-            latency < DEADLINE,
-            "known issue: a healed pair waits behind saturated signers: {latency:?}"
-        );
-    }
-
-    /// Each coordinator fills its smallest window with a batch, and signers run their jobs in order.
-    #[test]
-    #[should_panic(expected = "known issue: batches make single requests late on slow signers")]
-    fn single_request_is_on_time_beside_batches_on_three_slow_holders() {
-        let mut fixture = Fixture::with_job_time(Scheme::EcdsaSecp256k1, 3 * JOB_TIME);
-        fixture.keep_three_holders();
-        let Fixture { cluster, key, .. } = &mut fixture;
-        let client = cluster.get_client_key().clone();
-        for node_id in cluster.list_running_nodes() {
-            send_batch(cluster, node_id, &client, key, 400);
-        }
-        cluster.run_for(Duration::from_secs(2));
-        let latency = (0..5).map(|_| fixture.sign_payload()).max().unwrap();
-        assert!(
-            latency < DEADLINE,
-            "known issue: batches make single requests late on slow signers: {latency:?}"
-        );
-    }
 
     /// The first windows of the batches hold more work than the signers finish within a timeout.
     #[test]
@@ -402,23 +403,6 @@ mod known_issues {
             count_failures(200),
             0,
             "known issue: batches make another client's requests fail"
-        );
-    }
-
-    /// A pair counts as slow only after 1 s.
-    #[test]
-    #[should_panic(expected = "known issue: newly saturated signers delay other keys")]
-    fn newly_saturated_signers_delay_no_other_key() {
-        let latency = measure_other_key_with(saturate_pair, |cluster, index, coordinator, key| {
-            Vec::from_iter(
-                (index < 200 && index % 10 == 0)
-                    .then(|| cluster.send_sign_request(coordinator, key)),
-            )
-        });
-        assert!(latency < Duration::from_secs(1), "a request has failed: {latency:?}");
-        assert!(
-            latency < DEADLINE,
-            "known issue: newly saturated signers delay other keys: {latency:?}"
         );
     }
 }

@@ -8,6 +8,7 @@ mod connectivity;
 mod faults;
 mod five_holder;
 mod fixture;
+mod gray_failures;
 mod hedging;
 mod isolation;
 mod overload;

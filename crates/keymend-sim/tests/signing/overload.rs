@@ -114,7 +114,7 @@ fn bounds_sessions_of_one_coordinator() {
     fixture.assert_no_open_session();
 }
 
-/// The requests that wait for silent holders release their slots in the window.
+/// Most of the requests wait in the queue.
 #[test]
 fn ends_requests_without_quorum_concurrently() {
     let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
@@ -139,8 +139,11 @@ fn resumes_waiting_requests_within_window() {
     fixture.cluster.wait_until("the last request is answered", |cluster| {
         let pending_count =
             handles.iter().filter(|handle| cluster.find_reply(**handle).is_none()).count();
-        let session_count =
-            cluster.get_node(coordinator).get_status().open_session_count - pending_count;
+        let session_count = cluster
+            .get_node(coordinator)
+            .get_status()
+            .open_session_count
+            .saturating_sub(pending_count);
         max_session_count = max_session_count.max(session_count);
         cluster.find_reply(last).is_some()
     });
@@ -196,7 +199,7 @@ fn bounds_queued_payload_bytes() {
 
 #[test]
 fn bounds_the_payload_bytes_that_wait_for_silent_holders() {
-    let limits = keymend_protocol::Limits { coordinated_signatures: 1024, ..Default::default() };
+    let limits = keymend_protocol::Limits { queued_signing_items: 1024, ..Default::default() };
     let options = keymend_sim::ClusterOptions { limits, ..Default::default() };
     let mut fixture = Fixture::with_options(Scheme::Ed25519, options);
     fixture.set_interceptor(|_, _, _| false);
@@ -248,15 +251,19 @@ fn slow_sessions_on_idle_nodes_cause_no_refusal() {
 
 /// The only two other signers answer the coordinator, but not each other.
 #[test]
-fn stalled_sessions_release_their_slots() {
+fn stalled_sessions_and_the_requests_behind_them_end() {
     let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
     fixture.keep_three_holders();
     let coordinator = fixture.coordinator;
     fixture.set_interceptor(move |sender, recipient, message| {
         [sender, recipient].contains(&coordinator) || matches!(message, SignMessage::Vole(_))
     });
-    for handle in fixture.start_requests(48) {
-        assert_eq!(fixture.wait_for_result(handle).0.unwrap_err().code, ErrorCode::Unavailable);
+    for (index, handle) in fixture.start_requests(48).into_iter().enumerate() {
+        // The first window has 9 slots.
+        let expected = if index < 9 { ErrorCode::Unavailable } else { ErrorCode::Overloaded };
+        let (result, latency) = fixture.wait_for_result(handle);
+        assert_eq!(result.unwrap_err().code, expected, "request {index}");
+        assert!(latency <= Duration::from_millis(2010), "{latency:?}");
     }
     fixture.assert_no_open_session();
 }

@@ -63,14 +63,6 @@ fn keeps_signing_when_only_the_signers_lack_cpu() {
     }
 }
 
-/// The links carry at most 32 signatures per second.
-#[test]
-fn three_holders_keep_signing_on_saturated_links() {
-    let mut fixture = create_fixture_with_bandwidth(3, 10);
-    let count = count_sustained_signatures(&mut fixture, Duration::from_millis(16));
-    assert!(count >= 96, "{count} signatures");
-}
-
 /// The measured round trips follow a standing queue only after tens of seconds.
 #[test]
 fn long_saturation_causes_few_timeouts() {
@@ -153,27 +145,18 @@ fn batch_completes_on_saturated_links() {
     }
 }
 
-mod known_issues {
-    use super::{Duration, count_sustained_signatures, create_fixture_with_bandwidth};
+#[test]
+fn batch_completes_on_links_for_16_signatures_per_second() {
+    let count = count_batch_failures(3, 5);
+    assert_eq!(count, 0);
+}
 
-    /// The links carry at most 32 signatures per second, or 42 with a fourth holder.
-    /// With 4 holders, the outcome depends on the simulator's random stream.
-    #[test]
-    #[should_panic(expected = "requests timed out")]
-    fn keeps_signing_on_saturated_links() {
-        for (holder_count, interval_ms) in [(3, 16), (4, 16), (4, 15), (4, 17), (4, 14), (4, 18)] {
-            let mut fixture = create_fixture_with_bandwidth(holder_count, 10);
-            let count =
-                count_sustained_signatures(&mut fixture, Duration::from_millis(interval_ms));
-            assert!(count >= 96, "{count} signatures by {holder_count} holders");
-        }
-    }
-
-    /// The first window and the refills of its pools take longer than a request's timeout.
-    #[test]
-    #[should_panic(expected = "known issue: the first window overloads a very slow link")]
-    fn batch_completes_on_links_for_16_signatures_per_second() {
-        let count = super::count_batch_failures(3, 5);
-        assert_eq!(count, 0, "known issue: the first window overloads a very slow link");
+/// The links carry at most 32 signatures per second, or 42 with a fourth holder.
+#[test]
+fn keeps_signing_on_saturated_links() {
+    for (holder_count, interval_ms) in [(3, 16), (4, 16), (4, 15), (4, 17), (4, 14), (4, 18)] {
+        let mut fixture = create_fixture_with_bandwidth(holder_count, 10);
+        let count = count_sustained_signatures(&mut fixture, Duration::from_millis(interval_ms));
+        assert!(count >= 96, "{count} signatures by {holder_count} holders");
     }
 }

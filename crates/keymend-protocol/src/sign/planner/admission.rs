@@ -6,11 +6,11 @@ use std::time::Duration;
 use keymend_crypto::THRESHOLD;
 use keymend_crypto::derivation::SigningTarget;
 
-use super::queue::{FairQueue, QueuedRequest, count_slots};
-use super::window::Window;
-use super::{Planner, Protocol, QueueId};
+use super::controller::{AdmissionController, EXPIRY_INTERVAL, GroupId, Slot};
+use super::queue::QueuedRequest;
+use super::selection::has_quorum;
+use super::{Planner, Protocol};
 use crate::api::{ErrorCode, Request, RequestError};
-use crate::cluster::Holders;
 use crate::event::Event;
 use crate::key::KeyRecord;
 use crate::route::Requester;
@@ -18,39 +18,12 @@ use crate::sign::input::{SigningResult, SigningTimer};
 use crate::sign::signer::{estimate_job_cost, verify_request};
 use crate::{Context, Counter, DropCause, Instant, NodeId};
 
-/// A call that has had no turn for this long is refused.
-const MAX_QUEUE_WAIT: Duration = Duration::from_secs(1);
-const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
-
-/// The queue and the window of one [`QueueId`].
-pub(super) struct AdmissionQueue {
-    pub(super) queue: FairQueue,
-    pub(super) window: Window,
-}
-
-impl AdmissionQueue {
-    pub(super) fn new(protocol: Protocol) -> Self {
-        Self { queue: FairQueue::default(), window: Window::new(protocol) }
-    }
-
-    fn pop_request(&mut self, context: &Context) -> Option<QueuedRequest> {
-        // Half of the time that a session leaves is for the queue, and half for a hedge.
-        let target = context.limits.latency_target;
-        let max_fresh_age =
-            (target.saturating_sub(self.window.session_time) / 2).clamp(target / 10, target / 3);
-        self.window
-            .has_free_slot()
-            .then(|| self.queue.pop_request(context.get_now(), max_fresh_age))?
-    }
-}
-
-/// A request that has left the queue, and has its slots in the window.
+/// A request that has left the queue.
 pub(super) struct AdmittedRequest {
     pub(super) requester: Requester,
     pub(super) request: Request,
     pub(super) admitted_at: Instant,
-    pub(super) queue_id: QueueId,
-    pub(super) holders: Holders,
+    pub(super) slot: Slot,
 }
 
 /// The output of the job that checks a client's signature.
@@ -69,54 +42,43 @@ impl Planner {
             return context
                 .emit_event(Event::RequestUnserved { requester, request: Box::new(request) });
         };
-        let protocol = Protocol::from(record.descriptor.scheme);
-        let queue_id = self.slow_pairs.select_queue(context, protocol, &record.holders);
-        let has_capacity = self.has_capacity(context);
-        let AdmissionQueue { queue, window } = &mut self.admission_queues[queue_id.get_index()];
-        let queued = QueuedRequest { requester, request };
-        if has_capacity && window.has_free_slot() && queue.get_slot_count() == 0 {
-            self.activate_request(context, queue_id, queued);
-        } else if let Err(error) = context.admit_request(&queued.request) {
+        let queued = QueuedRequest { requester, request, group_id: GroupId::from(&*record) };
+        let (now, controller) = (context.get_now(), self.get_controller(queued.group_id));
+        if let Some(queue_id) = controller.find_wait(&queued) {
             // Only an enrolled client has a share of the queue.
-            context.refuse_request(requester, &queued.request, error);
-        } else if requester.call.hint.is_speculative {
-            drop_request(context, queued, DropCause::Speculative);
+            if let Err(error) = context.admit_request(&queued.request) {
+                context.refuse_request(requester, &queued.request, error);
+            } else if let Some((queued, cause, wait)) =
+                controller.push_request(&context.limits, now, queue_id, queued)
+            {
+                drop_request(context, queued, cause, wait);
+            } else if !std::mem::replace(&mut self.has_queue_timer, true) {
+                context.start_timer(EXPIRY_INTERVAL, SigningTimer::Queue);
+            }
         } else {
-            self.enqueue_request(context, queue_id, queued);
+            self.activate_request(context, queued, record);
         }
         self.handle_reports(context);
     }
 
-    /// Queues the request of an enrolled client, or refuses it if there is no room.
-    pub(super) fn enqueue_request(
-        &mut self,
-        context: &mut Context,
-        queue_id: QueueId,
-        queued: QueuedRequest,
-    ) {
-        let other_id = QueueId { is_slow: !queue_id.is_slow, ..queue_id };
-        let other_slot_count = self.admission_queues[other_id.get_index()].queue.get_slot_count();
-        let queue = &mut self.admission_queues[queue_id.get_index()].queue;
-        if let Some(refused) =
-            queue.push_request(&context.limits, other_slot_count, context.get_now(), queued)
-        {
-            drop_request(context, refused, DropCause::QueueFull);
-        } else if !std::mem::replace(&mut self.has_queue_timer, true) {
-            context.start_timer(EXPIRY_INTERVAL, SigningTimer::Queue);
-        }
+    pub(super) fn get_controller(&mut self, group_id: GroupId) -> &mut AdmissionController {
+        &mut self.controllers[group_id.protocol as usize]
     }
 
-    /// Starts queued requests while there is capacity. The queues are served round-robin.
+    /// Starts queued requests while there is capacity. The protocols are served round-robin.
     pub(super) fn activate_requests(&mut self, context: &mut Context) {
         let mut has_activated = true;
         while std::mem::take(&mut has_activated) {
-            for queue_id in QueueId::ALL {
-                if self.has_capacity(context)
-                    && let Some(queued) =
-                        self.admission_queues[queue_id.get_index()].pop_request(context)
-                {
-                    self.activate_request(context, queue_id, queued);
-                    has_activated = true;
+            for protocol in Protocol::ALL {
+                let queued = self.controllers[protocol as usize].pop_request(context.get_now());
+                let Some(queued) = queued else { continue };
+                has_activated = true;
+                match find_signable_record(context, &queued.request) {
+                    Some(record) => self.activate_request(context, queued, record),
+                    None => context.emit_event(Event::RequestUnserved {
+                        requester: queued.requester,
+                        request: Box::new(queued.request),
+                    }),
                 }
             }
         }
@@ -124,17 +86,26 @@ impl Planner {
 
     /// Refuses the calls that have waited too long, or have no time left for a session.
     pub(super) fn expire_requests(&mut self, context: &mut Context) {
-        let now = context.get_now();
-        for AdmissionQueue { queue, window } in &mut self.admission_queues {
-            let is_late = |queued: &QueuedRequest| {
-                now + window.session_time >= queued.requester.call.get_deadline()
-            };
-            for queued in
-                queue.remove_requests(now, |queued, wait| wait >= MAX_QUEUE_WAIT || is_late(queued))
+        let max_silence = context.limits.latency_target;
+        for controller in &mut self.controllers {
+            for (queued, cause) in controller
+                .remove_expired_requests(context.get_now(), |holders, load_time| {
+                    has_quorum(context, holders, max_silence + load_time)
+                })
             {
-                let cause =
-                    if is_late(&queued) { DropCause::Deadline } else { DropCause::QueueTimeout };
-                drop_request(context, queued, cause);
+                let Some(cause) = cause else {
+                    let message = format!(
+                        "node_id {} found no 3 holders that answer among {:?}",
+                        context.id,
+                        queued.group_id.holders.map(|holder| holder.0)
+                    );
+                    context
+                        .log_request(&queued.request, &queued.requester.call, || message.clone());
+                    let error = RequestError::new(ErrorCode::Unavailable, message);
+                    context.send_response(queued.requester, Err(error));
+                    continue;
+                };
+                drop_request(context, queued, cause, Duration::ZERO);
             }
         }
         self.has_queue_timer = self.count_queued_slots() > 0;
@@ -144,65 +115,39 @@ impl Planner {
     }
 
     pub(super) fn count_queued_slots(&self) -> usize {
-        self.admission_queues.iter().map(|admission| admission.queue.get_slot_count()).sum()
-    }
-
-    fn has_capacity(&self, context: &Context) -> bool {
-        self.coordinations.len() < context.limits.coordinated_signatures
+        self.controllers.iter().map(AdmissionController::count_queued_slots).sum()
     }
 
     /// Authorizes a request after its wait, so that a revocation also stops a queued batch.
     fn activate_request(
         &mut self,
         context: &mut Context,
-        queue_id: QueueId,
         queued: QueuedRequest,
+        record: Arc<KeyRecord>,
     ) {
-        let now = context.get_now();
-        if now >= queued.requester.call.get_deadline() {
-            return drop_request(context, queued, DropCause::Deadline);
-        }
-        let QueuedRequest { requester, request } = queued;
-        let Some(record) = find_signable_record(context, &request) else {
-            return context
-                .emit_event(Event::RequestUnserved { requester, request: Box::new(request) });
-        };
-        // The key's signers can have become slow during the wait.
-        let selected_id = self.slow_pairs.select_queue(context, queue_id.protocol, &record.holders);
-        if selected_id.is_slow && !queue_id.is_slow {
-            return self.enqueue_request(
-                context,
-                selected_id,
-                QueuedRequest { requester, request },
-            );
+        let (now, call) = (context.get_now(), queued.requester.call);
+        if now >= call.get_deadline() {
+            return drop_request(context, queued, DropCause::Deadline, Duration::ZERO);
         }
         // A caller without a deadline would rather wait.
-        if requester.call.hint.remaining_ms.is_some() && needs_saturated_signer(context, &record) {
-            return drop_request(
-                context,
-                QueuedRequest { requester, request },
-                DropCause::SignerOverload,
-            );
+        if let Some(wait) =
+            call.hint.remaining_ms.and_then(|_| find_needed_saturation(context, &record))
+        {
+            return drop_request(context, queued, DropCause::SignerOverload, wait);
         }
-        let check = match context.authorize_request(&request, Some(record.descriptor.namespace)) {
-            Ok(check) => check.for_call(&requester.call),
-            Err(error) => return context.refuse_request(requester, &request, error),
+        let check = match context
+            .authorize_request(&queued.request, Some(record.descriptor.namespace))
+        {
+            Ok(check) => check.for_call(&call),
+            Err(error) => return context.refuse_request(queued.requester, &queued.request, error),
         };
-        context.add_count(
-            Counter::QueueMicroseconds,
-            (now - requester.call.received_at).as_micros() as u64,
-        );
-        self.admission_queues[queue_id.get_index()].window.used_slot_count += count_slots(&request);
+        context.add_count(Counter::QueueMicroseconds, (now - call.received_at).as_micros() as u64);
+        let slot = self.get_controller(queued.group_id).acquire_slot(now, &queued);
+        let QueuedRequest { requester, request, .. } = queued;
         self.budget.record_calls(1);
         self.schemes.start_signing_job(context, estimate_job_cost(&request), move || {
             let result = verify_request(&check, &request, &record.descriptor);
-            let admitted = AdmittedRequest {
-                requester,
-                request,
-                admitted_at: now,
-                queue_id,
-                holders: record.holders,
-            };
+            let admitted = AdmittedRequest { requester, request, admitted_at: now, slot };
             SigningResult::Verified(VerifiedRequest(admitted, result))
         });
     }
@@ -212,28 +157,35 @@ impl Planner {
         context: &mut Context,
         VerifiedRequest(admitted, result): VerifiedRequest,
     ) {
+        let controller = self.get_controller(admitted.slot.group_id);
+        controller.record_job_delay(&admitted.slot, context.get_now() - admitted.admitted_at);
         match result {
             Ok(target) => self.start_coordination(context, admitted, target),
             Err(error) => {
-                self.admission_queues[admitted.queue_id.get_index()].window.used_slot_count -=
-                    count_slots(&admitted.request);
+                controller.release_slot(admitted.slot);
                 context.refuse_request(admitted.requester, &admitted.request, error);
             }
         }
     }
 }
 
+/// Refuses a request. `wait` is the predicted time until it could start, or zero.
 fn drop_request(
     context: &mut Context,
-    QueuedRequest { requester, request }: QueuedRequest,
+    QueuedRequest { requester, request, .. }: QueuedRequest,
     cause: DropCause,
+    wait: Duration,
 ) {
     let message = format!("node_id {} is overloaded: {cause}", context.id);
     context.add_count(Counter::DroppedRequests(cause), 1);
     if cause != DropCause::Speculative {
         context.log_request(&request, &requester.call, || message.clone());
     }
-    context.send_response(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
+    let error = RequestError::new(ErrorCode::Overloaded, message);
+    context.send_response(
+        requester,
+        Err(if wait.is_zero() { error } else { error.with_retry_after(wait) }),
+    );
 }
 
 fn find_signable_record(context: &Context, request: &Request) -> Option<Arc<KeyRecord>> {
@@ -241,16 +193,17 @@ fn find_signable_record(context: &Context, request: &Request) -> Option<Arc<KeyR
     Some(Arc::clone(&version.record))
 }
 
-/// Returns whether the key of `record` has a quorum only with a saturated holder.
-fn needs_saturated_signer(context: &Context, record: &KeyRecord) -> bool {
-    let is_saturated = |holder: &&NodeId| {
-        let health = context.peer_health.get(holder);
-        health.is_some_and(|health| {
-            health.is_saturated(context.get_now(), context.limits.latency_target)
-        })
+/// If the key of `record` has a quorum only with a saturated holder, returns that holder's job delay.
+fn find_needed_saturation(context: &Context, record: &KeyRecord) -> Option<Duration> {
+    let find_saturation = |holder: &NodeId| {
+        context
+            .peer_health
+            .get(holder)?
+            .find_saturation(context.get_now(), context.limits.latency_target)
     };
+    let delay = record.holders.iter().filter_map(find_saturation).min()?;
     let live_holders = record.holders.iter().filter(|holder| !context.is_silent(**holder));
-    record.holders.iter().any(|holder| is_saturated(&holder))
-        && live_holders.clone().count() >= THRESHOLD
-        && live_holders.filter(|holder| !is_saturated(holder)).count() < THRESHOLD
+    (live_holders.clone().count() >= THRESHOLD
+        && live_holders.filter(|holder| find_saturation(holder).is_none()).count() < THRESHOLD)
+        .then_some(delay)
 }

@@ -1,22 +1,20 @@
-//! One attempt at its coordinator: its signers' responses and their timeout.
+//! One attempt at its coordinator: its signers' responses, and how late it is.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::Planner;
 use super::coordinator::SigningCoordination;
-use super::queue::count_slots;
-use super::selection::Choice;
-use crate::attempts::{Cause, Token};
+use super::selection::{Choice, scale_response_time};
+use crate::attempts::Cause;
 use crate::key::KeyRecord;
+use crate::peer_health::{MAX_JITTER, PeerHealth};
 use crate::sign::interface::{AttemptPlan, Progress, Start};
 use crate::sign::{AttemptId, Method};
 use crate::{Context, Counter, Instant, NodeId};
 
-/// How long the signers of a stalled attempt rank behind the others.
-const STALL_SUSPICION: Duration = Duration::from_millis(500);
-/// From this round trip on, finding two silent holders one after the other takes too long.
-const PROBED_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// With fewer round trips than this left, a probe that waits for a late attempt comes too late.
+const PROBED_ROUND_TRIP_COUNT: u32 = 8;
 
 /// An attempt that can still succeed.
 pub(super) struct Attempt {
@@ -25,16 +23,16 @@ pub(super) struct Attempt {
     pub(super) record: Arc<KeyRecord>,
     /// The other signers.
     pub(super) peers: Vec<NodeId>,
-    /// Those of `peers` that have sent nothing for this attempt.
-    unresponsive_peers: Vec<NodeId>,
-    pub(super) slot_count: usize,
+    /// Bit `n` is set once `peers[n]` has sent something for this attempt.
+    responded_mask: u8,
     pub(super) created_at: Instant,
     pub(super) phase: Phase,
-    /// Whether `phase` has exceeded its timeout.
-    pub(super) is_overdue: bool,
-    /// The time that a refill can add to a phase. See [`Progress::Delayed`].
-    pub(super) refill_time: Option<Duration>,
-    pub(super) token: Option<Token>,
+    /// Whether the request's history blames a signer for the delay of `phase`.
+    is_blamed: bool,
+    /// See [`Progress::Delayed`].
+    pub(super) has_awaited_refill: bool,
+    /// What it has taken from the budget.
+    pub(super) token_count: u32,
 }
 
 /// What an attempt waits for.
@@ -54,86 +52,88 @@ pub(super) fn sort_pair([first, second]: [NodeId; 2]) -> [NodeId; 2] {
     [first.min(second), first.max(second)]
 }
 
+/// Returns the longest of the times that `get_time` yields for `peers`.
+pub(super) fn find_longest(
+    context: &Context,
+    peers: &[NodeId],
+    get_time: impl Fn(&PeerHealth) -> Duration,
+) -> Duration {
+    peers.iter().map(|peer| get_time(&context.peer_health[peer])).max().unwrap_or_default()
+}
+
 impl Attempt {
-    /// Returns when the phase is overdue. This node's own jobs never are: a hedge would wait too.
-    pub(super) fn get_due_time(&self, context: &Context) -> Option<Instant> {
-        let get_timeout = |peer| {
-            context.peer_health[peer].get_timeout(context.get_now())
-                + self.refill_time.unwrap_or_default()
-        };
+    /// Returns when `phase` usually ends. This node's own jobs are never late: a hedge would wait too.
+    fn get_due_time(&self, context: &Context) -> Option<Instant> {
+        let response_time = find_longest(context, &self.peers, PeerHealth::get_usual_response_time);
+        let refill_time = response_time * self.has_awaited_refill.into();
         match self.phase {
             Phase::Computing | Phase::Aggregating => None,
-            Phase::Proposed(since) => {
-                Some(since + self.unresponsive_peers.iter().map(get_timeout).min()?)
-            }
-            // T4: a fragment waits for its signer's audit log, unlike the responses that set the timeout.
-            Phase::Acknowledged(since) => {
-                let audit_delay = context.audit_delay.get_delay(context.get_now());
-                Some(since + audit_delay + self.peers.iter().map(get_timeout).max()?)
-            }
+            Phase::Proposed(since) => Some(since + response_time + refill_time),
+            // T4: a fragment waits for its signer's audit log, unlike the first responses.
+            Phase::Acknowledged(since) => Some(
+                since
+                    + (scale_response_time(self.method, response_time) - response_time)
+                    + refill_time
+                    + context.audit_delay.get_delay(context.get_now()),
+            ),
         }
     }
 
-    /// Returns whether load is not what delays this overdue attempt: a link between two signers is
-    /// cut, or one withholds a message. Three signers get extra time, for a refill between them.
-    pub(super) fn has_silent_link(&self, context: &Context) -> bool {
-        self.find_stall_duration(context).is_some_and(|duration| {
-            self.has_all_holders() || duration >= context.limits.latency_target / 3
+    /// Returns by how much the attempt is now predicted to end later than usual.
+    pub(super) fn predict_delay(&self, context: &Context) -> Duration {
+        let now = context.get_now();
+        let Some(due_at) = self.get_due_time(context) else { return Duration::ZERO };
+        // A signer that is late for one round is expected to be late for the others too. The time
+        // that is allowed for audit logs does not explain it.
+        let max_delay = now + context.audit_delay.get_delay(now) - due_at;
+        let signer_delay = self.get_signer_delay(context).min(max_delay);
+        (now - due_at).max(scale_response_time(self.method, signer_delay))
+    }
+
+    /// Returns the earliest time at which [`Self::predict_delay`] can exceed [`MAX_JITTER`].
+    pub(super) fn get_review_time(&self, context: &Context) -> Instant {
+        let now = context.get_now();
+        let round_trip = || find_longest(context, &self.peers, PeerHealth::get_round_trip);
+        self.get_due_time(context).unwrap_or_else(|| now + round_trip()) + MAX_JITTER / 2
+    }
+
+    /// Returns how much later than usual the slowest signer answers now.
+    fn get_signer_delay(&self, context: &Context) -> Duration {
+        find_longest(context, &self.peers, |health| {
+            health.predict_response_time(context.get_now()) - health.get_usual_response_time()
         })
     }
 
-    /// Returns how long the signers have awaited each other, if each answers this node promptly.
-    pub(super) fn find_stall_duration(&self, context: &Context) -> Option<Duration> {
+    /// Returns whether a signer's response time explains the delay. Otherwise the signers answer probes,
+    /// and a link between them is cut or one withholds a message.
+    pub(super) fn has_late_signer(&self, context: &Context) -> bool {
         let now = context.get_now();
-        let mut peers = self.peers.iter();
-        let since = match self.phase {
-            Phase::Acknowledged(since) => since,
-            // A signer's first response waits for a VOLE from the other.
-            Phase::Proposed(since)
-                if self.find_pair().is_some()
-                    && !peers.clone().any(|peer| context.is_silent(*peer)) =>
-            {
-                since
-            }
-            _ => return None,
-        };
-        (!peers.any(|peer| context.peer_health[peer].is_congested(now))).then(|| now - since)
-    }
-
-    /// Returns the two other signers, if they have to exchange messages with each other.
-    pub(super) fn find_pair(&self) -> Option<[NodeId; 2]> {
-        (self.method == Method::EcdsaThree).then(|| sort_pair([self.peers[0], self.peers[1]]))
-    }
-
-    /// Returns the longest time that the attempt's messages can spend on an idle network.
-    ///
-    /// Two other signers are at most as far apart as their paths through this node.
-    pub(super) fn bound_network_time(&self, context: &Context) -> Duration {
-        let round_trips = self.peers.iter().map(|peer| context.peer_health[peer].get_round_trip());
-        let [longest, second] = round_trips.fold([Duration::ZERO; 2], |[longest, second], next| {
-            [longest.max(next), second.max(longest.min(next))]
+        let delay = find_longest(context, &self.peers, |health| {
+            health.predict_response_time(now) - health.get_round_trip()
         });
-        longest
-            + (longest + second) * (self.method.get_delay_count() - 2) / 2
-            + self.refill_time.unwrap_or_default()
+        8 * delay >= self.predict_delay(context).max(MAX_JITTER)
+    }
+
+    pub(super) fn find_pair(&self) -> Option<(Method, [NodeId; 2])> {
+        Some((self.method, sort_pair(self.peers[..].try_into().ok()?)))
     }
 }
 
 impl Planner {
-    /// Starts the attempt at `index` of a plan, with signers that are prepared.
+    /// Starts an attempt with signers that are prepared.
     pub(super) fn start_attempt(
         &mut self,
         context: &mut Context,
         coordination: &mut SigningCoordination,
-        Choice { method, version, peers }: Choice,
+        Choice { method, version, peers, .. }: Choice,
         cause: Cause,
-        index: u32,
+        token_count: u32,
     ) {
         let now = context.get_now();
         let id = AttemptId { signing_id: coordination.id, number: coordination.attempt_count };
-        let timeout = peers.iter().map(|peer| context.get_health(*peer).get_timeout(now)).max();
+        let round_trip = find_longest(context, &peers, PeerHealth::get_round_trip);
         coordination.attempt_count += 1;
-        coordination.history.record_attempt(now, &peers, 2 * timeout.unwrap_or_default());
+        coordination.history.record_attempt(now, &peers, 2 * (round_trip + MAX_JITTER));
         let record = version.record.clone();
         let plan = AttemptPlan {
             method,
@@ -152,40 +152,42 @@ impl Planner {
             None => return,
         };
         context.add_count(Counter::Attempts(method, cause), 1);
-        // S5: the spare holders acknowledge too, so the first hedge avoids a second silent one.
-        if peers.iter().any(|peer| context.get_health(*peer).get_round_trip() >= PROBED_ROUND_TRIP)
+        let window = self.get_window(coordination);
+        window.set_round_trip(round_trip);
+        window.record_attempt(method);
+        // S5: the spare holders answer too, so the first hedge avoids a second silent one.
+        if PROBED_ROUND_TRIP_COUNT * round_trip
+            > coordination.get_call_time(context).get_remaining()
         {
-            let spares = record.holders.into_iter().filter(|holder| !peers.contains(holder));
-            spares.for_each(|spare| context.probe_peer(spare));
+            probe_holders(
+                context,
+                record.holders.into_iter().filter(|holder| !peers.contains(holder)),
+            );
         }
         peers.iter().for_each(|peer| context.get_health(*peer).open_attempt_count += 1);
-        let attempt = Attempt {
+        coordination.attempts.push(Attempt {
             id,
             method,
             record,
-            unresponsive_peers: peers.clone(),
             peers,
-            slot_count: count_slots(&coordination.request),
+            responded_mask: 0,
             created_at: now,
             phase,
-            is_overdue: false,
-            refill_time: None,
-            token: self.budget.record_attempt(cause, index),
-        };
-        self.quorum_loads.add_attempt(&attempt);
-        coordination.attempts.push(attempt);
+            is_blamed: false,
+            has_awaited_refill: false,
+            token_count,
+        });
     }
 
     pub(super) fn close_attempt(&mut self, context: &mut Context, attempt: &Attempt) {
         attempt.peers.iter().for_each(|peer| context.get_health(*peer).open_attempt_count -= 1);
-        self.quorum_loads.remove_attempt(attempt);
         self.schemes.close_attempt(context, attempt.method, attempt.id);
     }
 
-    /// Advances the phase of an attempt. The request's timer stays, unless it would be too late.
+    /// Advances the phase of an attempt. The request's timer stays.
     pub(super) fn record_progress(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         attempt_id: AttemptId,
         progress: Progress,
     ) {
@@ -199,9 +201,7 @@ impl Planner {
         attempt.phase = match (progress, attempt.phase) {
             (Progress::Sent, _) => Phase::Proposed(now),
             (Progress::Delayed, phase) => {
-                let round_trips =
-                    attempt.peers.iter().map(|peer| context.peer_health[peer].get_round_trip());
-                attempt.refill_time = round_trips.max();
+                attempt.has_awaited_refill = true;
                 if matches!(phase, Phase::Acknowledged(_)) {
                     Phase::Acknowledged(now)
                 } else {
@@ -209,80 +209,58 @@ impl Planner {
                 }
             }
             (Progress::Complete, _) => Phase::Aggregating,
-            (Progress::Responded(sender), Phase::Proposed(since))
-                if attempt.unresponsive_peers.contains(&sender) =>
-            {
-                let latency_target = context.limits.latency_target;
-                let health = context.get_health(sender);
-                let is_sample = attempt.refill_time.is_none();
-                if is_sample {
-                    health.record_response(now, now - since, latency_target);
-                }
-                if is_sample && attempt.unresponsive_peers.len() == attempt.peers.len() {
-                    let delay = (now - since).saturating_sub(health.get_round_trip());
-                    self.common_delay.record_sample(now, delay.max(coordination.own_delay));
-                }
-                if is_sample && health.is_behind() {
-                    context.probe_peer(sender);
-                }
-                attempt.unresponsive_peers.retain(|peer| *peer != sender);
-                if !attempt.unresponsive_peers.is_empty() {
+            (Progress::Responded(sender), Phase::Proposed(_)) => {
+                let offset = attempt.peers.iter().position(|peer| *peer == sender);
+                attempt.responded_mask |= offset.map_or(0, |offset| 1 << offset);
+                if (attempt.responded_mask.count_ones() as usize) < attempt.peers.len() {
                     return;
                 }
                 Phase::Acknowledged(now)
             }
             (Progress::Responded(_), _) => return,
         };
-        attempt.is_overdue = false;
-        if let Some(due_at) = attempt.get_due_time(context) {
-            coordination.wake_by(context, due_at);
+        attempt.is_blamed = false;
+    }
+
+    /// Notes in the request's history who delays each of its attempts, which are all late.
+    pub(super) fn blame_signers(&self, context: &Context, coordination: &mut SigningCoordination) {
+        let history = &mut coordination.history;
+        for attempt in &mut coordination.attempts {
+            if std::mem::replace(&mut attempt.is_blamed, true) {
+                continue;
+            }
+            if let Phase::Proposed(_) = attempt.phase {
+                for (offset, peer) in attempt.peers.iter().enumerate() {
+                    if attempt.responded_mask & (1 << offset) == 0 {
+                        history.get_or_insert_holder(*peer).failure_score += 2;
+                    }
+                }
+                history.has_culprit = true;
+                continue;
+            }
+            // After the first responses, any signer can stall the others.
+            history.record_unattributed(&attempt.peers);
+            if let [straggler] = self.schemes.list_awaited(context, attempt.method, attempt.id)[..]
+            {
+                history.suspect_zone(&context.cluster, attempt.record.holders, straggler);
+            }
         }
     }
 
-    /// Notes who delays each attempt whose timeout has passed. The attempt stays open.
-    pub(super) fn mark_overdue_attempts(
-        &mut self,
-        context: &mut Context,
-        coordination: &mut SigningCoordination,
-        grace_period: Duration,
-    ) {
-        let (now, history) = (context.get_now(), &mut coordination.history);
-        for attempt in coordination.attempts.iter_mut().filter(|attempt| !attempt.is_overdue) {
-            attempt.is_overdue =
-                attempt.get_due_time(context).is_some_and(|due_at| now >= due_at + grace_period);
-            if !attempt.is_overdue {
-                continue;
-            }
-            let mut suspects = attempt.unresponsive_peers.clone();
-            if let Phase::Proposed(since) = attempt.phase {
-                suspects.retain(|peer| now - since >= context.get_health(*peer).get_round_trip());
-                suspects
-                    .iter()
-                    .for_each(|peer| history.get_or_insert_holder(*peer).failure_score += 2);
-                history.has_culprit = true;
-            } else {
-                // After the first responses, any signer can stall the others.
-                suspects.clone_from(&attempt.peers);
-                if attempt.find_stall_duration(context).is_some() {
-                    match attempt.find_pair() {
-                        Some(pair) => self.unlinked_pairs.record_failure(now, pair),
-                        None => {
-                            self.schemes.record_five_holder_stall(context, attempt.record.holders)
-                        }
-                    }
-                }
-                history.record_unattributed(&suspects);
-                if let [straggler] =
-                    self.schemes.list_awaited(context, attempt.method, attempt.id)[..]
-                {
-                    history.suspect_zone(&context.cluster, attempt.record.holders, straggler);
-                }
-            }
-            for peer in suspects {
-                // A timeout is no latency sample: it would lengthen the next timeout of a silent peer.
-                context.get_health(peer).suspect_until(now + STALL_SUSPICION);
-                context.probe_peer(peer);
-            }
+    /// Lets later requests avoid signers whose failure their response times cannot show.
+    pub(super) fn suspend_signers(&mut self, context: &Context, attempt: &Attempt) {
+        match attempt.find_pair() {
+            Some(pair) => self.suspended_pairs.record_failure(context.get_now(), pair),
+            None => self.schemes.record_five_holder_stall(context, attempt.record.holders),
+        }
+    }
+}
+
+/// Probes those of `holders` that are other nodes with a link.
+pub(super) fn probe_holders(context: &mut Context, holders: impl IntoIterator<Item = NodeId>) {
+    for holder in holders {
+        if holder != context.id && context.has_link(holder) {
+            context.probe_peer(holder);
         }
     }
 }

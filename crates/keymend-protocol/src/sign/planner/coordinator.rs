@@ -6,33 +6,31 @@ use std::time::Duration;
 use keymend_crypto::THRESHOLD;
 use keymend_crypto::derivation::SigningTarget;
 
-use super::admission::{AdmissionQueue, AdmittedRequest};
-use super::attempt::{Attempt, Phase};
+use super::Planner;
+use super::admission::AdmittedRequest;
+use super::attempt::{Attempt, Phase, find_longest, probe_holders};
+use super::controller::Slot;
+use super::decision::{Decision, PAIR_COUNT, RequestView, decide_attempt};
 use super::history::History;
-use super::queue::{QueuedRequest, count_slots};
-use super::selection::{Choice, Selection};
-use super::window::{STARVATION_DELAY, Window};
-use super::{Planner, Protocol, QueueId};
+use super::selection::{Choice, Selection, has_quorum, has_silent_pair, scale_response_time};
+use super::window::Window;
 use crate::api::{
     ErrorCode, Request, RequestError, Response, SignatureOutput, WaitList, WaitReason,
 };
-use crate::attempts::{Cause, Situation, plan_attempts};
-use crate::cluster::Holders;
+use crate::attempts::Cause;
+use crate::decision::CallTime;
 use crate::event::Event;
+use crate::peer_health::{MAX_JITTER, PeerHealth};
 use crate::route::Requester;
 use crate::schedule::TimerId;
 use crate::sign::Method;
 use crate::sign::input::SigningTimer;
 use crate::sign::interface::SIGNING_TIMEOUT;
 use crate::sign::signer::get_arguments;
-use crate::{Context, Counter, DropCause, Instant, KeyId, NodeId};
+use crate::{Context, Counter, DropCause, HedgeDeferral, Instant, KeyId, NodeId};
 
-/// The pairs that can join the coordinator. A further attempt replaces the oldest.
-const PAIR_COUNT: u32 = 6;
-/// The pairs among 3 holders. One of them succeeds even if a second holder is faulty.
-const REMAINING_PAIR_COUNT: u32 = 3;
-/// The time that detecting a fault and starting another attempt take, besides their round trips.
-const HEDGE_OVERHEAD: Duration = Duration::from_millis(30);
+/// The tokens of a hedge against signers that answer probes. A late signer is better evidence, and costs 1.
+const SLOWNESS_TOKEN_COUNT: u32 = 3;
 /// A later backlog is an overload, which must not make the node unready.
 const MAX_STARTUP_DURATION: Duration = Duration::from_secs(10);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -45,9 +43,7 @@ pub(super) struct SigningCoordination {
     pub(super) key_id: KeyId,
     pub(super) target: SigningTarget,
     pub(super) admitted_at: Instant,
-    pub(super) queue_id: QueueId,
-    /// Those of the signable version at `admitted_at`.
-    holders: Holders,
+    pub(super) slot: Slot,
     /// How long the request's first job took, with its wait for this node's other jobs.
     pub(super) own_delay: Duration,
     pub(super) deadline: Instant,
@@ -61,7 +57,8 @@ pub(super) struct SigningCoordination {
     /// Whether the last failure was a signer's [`crate::sign::Refusal::Busy`], or congestion.
     pub(super) is_overloaded: bool,
     has_rechecked_versions: bool,
-    pub(super) has_slot: bool,
+    /// Whether a deferral of its hedge has been counted.
+    is_deferred: bool,
     /// The chosen signers whose nonces or setups are missing, and when they are overdue.
     awaited: Option<(Vec<NodeId>, Instant)>,
 }
@@ -72,8 +69,6 @@ pub(super) enum Outcome {
     Failed(RequestError),
     /// The key may have a version that this node lacks.
     Stale,
-    /// A request has waited for silent holders, and finds no slot at their return.
-    Requeued,
 }
 
 impl SigningCoordination {
@@ -89,15 +84,41 @@ impl SigningCoordination {
         }
     }
 
-    /// Returns whether the request returns to the queue if it finds no slot. A whole batch leaves the
-    /// queue during a silence, and a request that stayed outside would wait behind all of it.
-    fn can_requeue(&self, now: Instant) -> bool {
-        let call = &self.requester.call;
-        // P6: only a batch item without any attempt gets further timeouts.
-        self.attempts.is_empty()
-            && !call.hint.is_speculative
-            && (now - call.received_at < SIGNING_TIMEOUT
-                || (self.attempt_count == 0 && call.is_batch(&self.request)))
+    /// A batch item, or a call that is late in any case, has the latency target from its admission on.
+    pub(super) fn get_call_time(&self, context: &Context) -> CallTime {
+        let (call, latency_target) = (&self.requester.call, context.limits.latency_target);
+        let age = match call.is_batch(&self.request)
+            || call.get_age(self.admitted_at) >= latency_target
+        {
+            true => context.get_now() - self.admitted_at,
+            false => call.get_age(context.get_now()),
+        };
+        CallTime { age, latency_target }
+    }
+
+    /// Counts the first deferral of the request's hedge. No margin applies afterwards.
+    fn record_deferral(
+        &mut self,
+        context: &mut Context,
+        reason: HedgeDeferral,
+    ) -> Option<Duration> {
+        if !std::mem::replace(&mut self.is_deferred, true) {
+            context.add_count(Counter::DeferredHedges(reason), 1);
+        }
+        None
+    }
+
+    /// P4: returns whether this node seems cut from most holders, and the caller still has time for another.
+    fn is_isolated(&self, context: &Context) -> bool {
+        let (call, target) = (&self.requester.call, context.limits.latency_target);
+        let is_silent = |holder: &&NodeId| {
+            let health = context.peer_health.get(holder).filter(|_| context.has_link(**holder));
+            health.is_some_and(|health| health.get_silence(context.get_now()) >= target / 2)
+        };
+        call.hint.remaining_ms.is_some()
+            && !call.is_batch(&self.request)
+            && call.get_age(context.get_now()) < target
+            && self.slot.group_id.holders.iter().filter(is_silent).count() >= THRESHOLD
     }
 
     /// P4: returns whether the key has lacked a quorum for a third of a short timeout of the caller.
@@ -106,58 +127,7 @@ impl SigningCoordination {
         let call = &self.requester.call;
         let timeout =
             ((call.get_deadline() - call.received_at) / 3).max(context.limits.latency_target);
-        let may_answer = |holder: &&NodeId| {
-            let health = context.peer_health.get(holder).filter(|_| **holder != context.id);
-            context.has_link(**holder)
-                && health.is_none_or(|health| health.get_silence(context.get_now()) < timeout)
-        };
-        timeout < SIGNING_TIMEOUT && self.holders.iter().filter(may_answer).count() < THRESHOLD
-    }
-
-    /// Returns why the request needs another attempt, given that no open one is on time.
-    fn find_cause(&self, context: &Context, best: &Choice, grace_period: Duration) -> Cause {
-        // After a cut, an attempt is overdue slightly before its signer counts as silent.
-        let is_falling_silent = |peer: &NodeId| {
-            context.peer_health[peer].is_falling_silent(context.get_now(), grace_period)
-        };
-        let has_silent_signer = |attempt: &Attempt| {
-            attempt.peers.iter().any(is_falling_silent) || attempt.has_silent_link(context)
-        };
-        if self.attempt_count == 0 {
-            Cause::First
-        } else if self.has_failure {
-            Cause::Failure
-        } else if self
-            .attempts
-            .iter()
-            .all(|attempt| has_silent_signer(attempt) && attempt.peers != best.peers)
-        {
-            Cause::Silence
-        } else {
-            Cause::Slowness
-        }
-    }
-
-    fn describe_situation(&self, context: &Context, cause: Cause, best: &Choice) -> Situation {
-        let round_trips = best.peers.iter().map(|peer| context.peer_health[peer].get_round_trip());
-        let round_trip = round_trips.max().unwrap_or_default();
-        let attempt_duration = round_trip * best.method.get_delay_count() / 2;
-        // A second fault is assumed to be like the first: one that shows at once, or only at the end.
-        let (full_width, detection_time) = match cause {
-            _ if self.history.has_culprit => (REMAINING_PAIR_COUNT, round_trip),
-            Cause::First => (1, round_trip),
-            // Two such failures leave no better guess than any other.
-            _ if self.history.unattributed_count >= 2 => (PAIR_COUNT, SIGNING_TIMEOUT),
-            _ => (PAIR_COUNT, attempt_duration),
-        };
-        Situation {
-            cause,
-            age: self.requester.call.get_age(context.get_now()),
-            latency_target: context.limits.latency_target,
-            attempt_duration,
-            detection_time: detection_time + HEDGE_OVERHEAD,
-            full_width,
-        }
+        timeout < SIGNING_TIMEOUT && !has_quorum(context, &self.slot.group_id.holders, timeout)
     }
 }
 
@@ -168,7 +138,7 @@ impl Planner {
         admitted: AdmittedRequest,
         target: SigningTarget,
     ) {
-        let AdmittedRequest { requester, request, admitted_at, queue_id, holders } = admitted;
+        let AdmittedRequest { requester, request, admitted_at, slot } = admitted;
         // The offset keeps a message for an earlier process from matching a request of this one.
         let offset = u64::from_le_bytes(std::array::from_fn(|index| context.boot_id.0[index]));
         let key_id =
@@ -190,8 +160,7 @@ impl Planner {
             request: Arc::new(request),
             target,
             admitted_at,
-            queue_id,
-            holders,
+            slot,
             own_delay: context.get_now() - admitted_at,
             deadline: requester.call.get_deadline().min(context.get_now() + SIGNING_TIMEOUT),
             timer: None,
@@ -200,7 +169,7 @@ impl Planner {
             has_failure: false,
             is_overloaded: false,
             has_rechecked_versions,
-            has_slot: true,
+            is_deferred: false,
             awaited: None,
         });
         self.continue_coordination(context, coordination, None);
@@ -209,14 +178,16 @@ impl Planner {
     /// Returns whether the requests that accumulated while this process started still delay new ones.
     pub(crate) fn has_startup_backlog(&self, context: &Context) -> bool {
         let now = context.get_now();
-        // IDs increase with time. A request without a slot waits for silent holders and delays no other.
+        // IDs increase with time. An inactive request waits for its signers, and delays no other.
         let mut coordinations = self.coordinations.values();
         now - context.started_at < MAX_STARTUP_DURATION
-            && coordinations.find(|coordination| coordination.has_slot).is_some_and(|oldest| {
-                let round_trip =
-                    self.admission_queues[oldest.queue_id.get_index()].window.round_trip;
-                now - oldest.admitted_at > 2 * round_trip + context.limits.latency_target / 8
-            })
+            && coordinations.find(|coordination| coordination.slot.is_active).is_some_and(
+                |oldest| {
+                    let peers = oldest.attempts.first().map_or(&[][..], |attempt| &attempt.peers);
+                    let round_trip = find_longest(context, peers, PeerHealth::get_round_trip);
+                    now - oldest.admitted_at > 2 * round_trip + context.limits.latency_target / 8
+                },
+            )
     }
 
     /// Reconsiders a request after something that it waited for.
@@ -249,134 +220,171 @@ impl Planner {
         coordination: &mut SigningCoordination,
     ) -> Result<Instant, Outcome> {
         let now = context.get_now();
-        // A request that has waited for silent holders says nothing yet about its new attempt.
-        let open_attempt = coordination.attempts.first().filter(|_| now < coordination.deadline);
-        let started_at =
-            open_attempt.map_or(coordination.admitted_at, |attempt| attempt.created_at);
-        self.record_slow_pairs(context, coordination, None, now - started_at);
         if now >= coordination.deadline {
-            context.add_count(Counter::DroppedRequests(DropCause::Deadline), 1);
-            if coordination.has_slot || !coordination.attempts.is_empty() {
-                self.record_session(context, coordination, now - coordination.admitted_at);
-            }
-            // S6: after `unavailable`, a client would repeat the request at once.
-            coordination.is_overloaded |= coordination.has_slot
-                && (coordination.own_delay > context.limits.latency_target
-                    || self.get_window(coordination).estimate_delay(now)
-                        > context.limits.latency_target
-                    || !self.common_delay.get_grace_period(now).is_zero());
-            return Err(Outcome::Failed(self.describe_failure(context, coordination)));
+            return Err(Outcome::Failed(self.record_timeout(context, coordination)));
         }
-        let grace_period = self.common_delay.get_grace_period(now);
-        self.mark_overdue_attempts(context, coordination, grace_period);
-        if coordination.attempts.iter().all(|attempt| attempt.is_overdue) {
-            self.start_planned_attempts(context, coordination)?;
-            // Signers that await each other over a cut link add no load, and must block no other key.
-            let is_stalled = |attempt: &Attempt| {
-                attempt.find_pair().is_some()
-                    && attempt.has_silent_link(context)
-                    && !self.schemes.has_refill_backlog(context, &attempt.peers)
-            };
-            // A request with an untried pair keeps its slot, or its hedge would wait behind the queue.
-            if coordination.has_slot
-                && !coordination.attempts.is_empty()
-                && coordination.attempts.iter().all(is_stalled)
-                && now - coordination.admitted_at >= self.bound_load_delay(now, coordination)
-                && self.can_release_slot(context)
-                && !matches!(self.select_signers(context, coordination, true), Selection::Chosen(_))
+        let delays = coordination.attempts.iter().map(|attempt| attempt.predict_delay(context));
+        let delay = delays.min().filter(|_| !coordination.has_failure);
+        let mut interval = (now - coordination.admitted_at) / 16;
+        if delay.is_none_or(|delay| delay >= MAX_JITTER) {
+            if coordination.is_isolated(context) {
+                probe_holders(context, coordination.slot.group_id.holders);
+                return Err(Outcome::Failed(self.describe_failure(context, coordination)));
+            }
+            if delay.is_some() {
+                self.blame_signers(context, coordination);
+                probe_holders(context, coordination.slot.group_id.holders);
+            }
+            // The delay grows at most twice as fast as time passes, and the margin shrinks too.
+            let margin = self.start_planned_attempts(context, coordination, delay)?;
+            interval = margin.map_or(interval, |margin| (margin * 2 / 5).min(MAX_JITTER / 4));
+            // It adds no load here, and must block no key with other signers.
+            if (delay.is_some() || coordination.attempts.is_empty())
+                && self.job_delay.get_delay(now) < MAX_JITTER / 4
             {
-                self.release_slot(coordination);
+                let controller = self.get_controller(coordination.slot.group_id);
+                controller.deactivate_slot(&context.limits, &mut coordination.slot);
             }
         }
-        let timely = coordination.attempts.iter().filter(|attempt| !attempt.is_overdue);
-        let due_at = timely
-            .map(|attempt| attempt.get_due_time(context).unwrap_or(coordination.deadline))
-            .min();
-        let poll_interval = ((now - coordination.admitted_at) / 16).max(MIN_POLL_INTERVAL);
-        Ok(due_at.map_or(now + poll_interval, |due_at| due_at + grace_period))
+        let attempts = coordination.attempts.iter().filter(|_| !coordination.has_failure);
+        let review_at = attempts.map(|attempt| attempt.get_review_time(context)).max();
+        Ok(review_at.unwrap_or(now).max(now + interval.max(MIN_POLL_INTERVAL)))
     }
 
+    fn record_timeout(
+        &mut self,
+        context: &mut Context,
+        coordination: &mut SigningCoordination,
+    ) -> RequestError {
+        let (now, target) = (context.get_now(), context.limits.latency_target);
+        context.add_count(Counter::DroppedRequests(DropCause::Deadline), 1);
+        if let Some(attempt) = coordination.attempts.first() {
+            let delay = coordination.own_delay + (now - attempt.created_at);
+            let controller = self.get_controller(coordination.slot.group_id);
+            controller.record_session_delay(&coordination.slot, delay);
+            let signer_delay = find_longest(context, &attempt.peers, |health| {
+                health.get_usual_response_time() - health.get_round_trip()
+            });
+            let congestion = self.measure_congestion(context, coordination).max(signer_delay);
+            // S6: after `unavailable`, a client would repeat the request at once.
+            coordination.is_overloaded |= congestion.max(coordination.own_delay) > target / 3;
+        }
+        self.describe_failure(context, coordination)
+    }
+
+    /// Returns the delay that any attempt of the request has now, whoever signs.
+    fn measure_congestion(
+        &mut self,
+        context: &Context,
+        coordination: &SigningCoordination,
+    ) -> Duration {
+        let method = coordination.slot.group_id.protocol.get_threshold_method();
+        let own_delay = self.job_delay.get_delay(context.get_now()) * method.get_delay_count();
+        own_delay.max(self.get_window(coordination).get_session_delay())
+    }
+
+    /// Starts what [`decide_attempt`] asks for, within the budget. `delay` is [`RequestView::delay`].
+    /// Returns the margin if no hedge is due yet.
     fn start_planned_attempts(
         &mut self,
         context: &mut Context,
         coordination: &mut SigningCoordination,
-    ) -> Result<(), Outcome> {
+        delay: Option<Duration>,
+    ) -> Result<Option<Duration>, Outcome> {
+        let now = context.get_now();
         // A peer that withholds nonces or a setup must not be chosen forever.
-        if let Some((peers, _)) =
-            coordination.awaited.take_if(|(_, due_at)| context.get_now() >= *due_at)
-        {
+        if let Some((peers, _)) = coordination.awaited.take_if(|(_, due_at)| now >= *due_at) {
+            probe_holders(context, peers.iter().copied());
             peers.into_iter().for_each(|peer| {
                 coordination.history.get_or_insert_holder(peer).failure_score += 1
             });
         }
-        let Some(best) = self.find_best_signers(context, coordination)? else { return Ok(()) };
-        let grace_period = self.common_delay.get_grace_period(context.get_now());
-        let cause = coordination.find_cause(context, &best, grace_period);
-        if self.is_hedge_futile(context, coordination, &best) {
-            return Ok(());
+        let Some(best) = self.find_best_signers(context, coordination)? else { return Ok(None) };
+        let view = self.describe_request(context, coordination, &best, delay);
+        let count = match decide_attempt(&view) {
+            Decision::Start(count) => count,
+            Decision::Wait(margin) => return Ok(Some(margin)),
+            Decision::Defer(reason) => return Ok(coordination.record_deferral(context, reason)),
+        };
+        let is_fallback = delay.is_some()
+            && coordination.attempts.last().is_some_and(|attempt| attempt.method != best.method);
+        let controller = self.get_controller(coordination.slot.group_id);
+        if is_fallback && !controller.acquire_fallback(&mut coordination.slot) {
+            return Ok(coordination.record_deferral(context, HedgeDeferral::Budget));
         }
-        let count =
-            plan_attempts(&coordination.describe_situation(context, cause, &best), &self.budget)
-                .max(self.needs_other_pair(context, coordination, &best).into());
+        let stalled = coordination.attempts.last().filter(|_| !view.has_late_signer);
+        let (cause, hedge_cost) = match (delay, stalled) {
+            (None, _) if coordination.attempt_count == 0 => (Cause::First, 1),
+            (None, _) => (Cause::Failure, SLOWNESS_TOKEN_COUNT),
+            (_, None) => (Cause::Silence, 1),
+            (_, Some(stalled)) => {
+                self.suspend_signers(context, stalled);
+                (Cause::Slowness, if is_fallback { 1 } else { SLOWNESS_TOKEN_COUNT })
+            }
+        };
+        // P4: only an attempt shows whether two other ECDSA signers reach each other.
+        let is_needed = delay.is_none_or(|delay| {
+            delay >= view.time.latency_target / 2 + 2 * view.congestion
+                && best.method == Method::EcdsaThree
+                && coordination.history.find_quorum(&best.peers).is_none()
+        });
         let mut best = Some(Selection::Chosen(best));
         for index in 0..count {
             let selection =
                 best.take().unwrap_or_else(|| self.select_signers(context, coordination, true));
             let Selection::Chosen(choice) = selection else { break };
-            let has_slot = self.acquire_slot(context, coordination);
-            if !has_slot && coordination.can_requeue(context.get_now()) {
-                return Err(Outcome::Requeued);
-            }
-            if !has_slot || !self.prepare_signers(context, coordination, &choice) {
+            if !self.prepare_signers(context, coordination, &choice) {
                 break;
             }
+            let token_count = if is_needed && index == 0 { 0 } else { hedge_cost };
+            // Further concurrent attempts leave the tokens for one hedge of each other request.
+            let other_count = self.get_window(coordination).used_slot_count as u32 - 1;
+            let reserve = if index == 0 { 0 } else { other_count * SLOWNESS_TOKEN_COUNT };
+            if token_count > 0 && !self.budget.acquire_tokens(token_count + reserve) {
+                return Ok(coordination.record_deferral(context, HedgeDeferral::Budget));
+            }
+            self.budget.refund_tokens(reserve);
             if coordination.attempts.len() >= PAIR_COUNT as usize {
                 self.close_attempt(context, &coordination.attempts.remove(0));
             }
-            self.start_attempt(context, coordination, choice, cause, index);
+            self.start_attempt(context, coordination, choice, cause, token_count);
         }
-        Ok(())
+        Ok(None)
     }
 
-    /// Returns the longest delay of a session that the current load explains.
-    fn bound_load_delay(&mut self, now: Instant, coordination: &SigningCoordination) -> Duration {
-        let session_delay = self.get_window(coordination).estimate_delay(now);
-        2 * self.common_delay.get_grace_period(now).max(session_delay)
-    }
-
-    /// S6: returns whether a hedge with `best` would only take CPU or bandwidth from the open attempts.
-    fn is_hedge_futile(
+    fn describe_request(
         &mut self,
         context: &Context,
         coordination: &SigningCoordination,
         best: &Choice,
-    ) -> bool {
-        let Some(latest) = coordination.attempts.last() else { return false };
-        let (now, window) = (context.get_now(), self.get_window(coordination));
-        let delay = window.estimate_delay(now);
-        let is_backlogged = delay > context.limits.latency_target / 2 && !window.has_free_slot();
-        // After a pause or a cut, some signers return later than those whose sessions have ended.
-        let has_outage =
-            latest.peers.iter().any(|peer| context.peer_health[peer].get_silence(now) >= delay);
-        (is_backlogged && !has_outage && now - latest.created_at < 2 * delay)
-            || (best.method == Method::EcdsaThree
-                && self.schemes.has_refill_backlog(context, &best.peers))
-    }
-
-    /// P4: returns whether an ECDSA request hedges with the untried pair `best` even without a token.
-    /// Only an attempt shows whether two other signers reach each other.
-    fn needs_other_pair(
-        &mut self,
-        context: &Context,
-        coordination: &SigningCoordination,
-        best: &Choice,
-    ) -> bool {
-        let Some(latest) = coordination.attempts.last() else { return false };
+        delay: Option<Duration>,
+    ) -> RequestView {
         let now = context.get_now();
-        let delay = (now - latest.created_at).saturating_sub(latest.bound_network_time(context));
-        best.method == Method::EcdsaThree
-            && coordination.history.find_quorum(&best.peers).is_none()
-            && delay >= context.limits.latency_target / 3 + self.bound_load_delay(now, coordination)
+        let usual_time = find_longest(context, &best.peers, |health| {
+            health.get_round_trip().max(health.get_usual_response_time() / 2)
+        });
+        let network_time = scale_response_time(best.method, usual_time);
+        let congestion = self
+            .measure_congestion(context, coordination)
+            .max(best.duration.saturating_sub(network_time));
+        let queueing = self.get_window(coordination).predict_queueing(best.method);
+        RequestView {
+            time: coordination.get_call_time(context),
+            delay,
+            has_late_signer: coordination
+                .attempts
+                .last()
+                .is_some_and(|attempt| attempt.has_late_signer(context)),
+            has_silent_pair: has_silent_pair(context, &coordination.slot.group_id.holders),
+            duration: network_time
+                + congestion.max(queueing)
+                + 2 * context.audit_delay.get_delay(now),
+            congestion,
+            is_confirmed: best.peers.iter().all(|peer| context.peer_health[peer].is_confirmed(now)),
+            has_culprit: coordination.history.has_culprit,
+            unattributed_count: coordination.history.unattributed_count,
+            cost: best.method.get_cost(),
+        }
     }
 
     /// Returns `None` if the request has to wait for signers.
@@ -397,29 +405,7 @@ impl Planner {
                 Selection::Silent if coordination.has_silence_timed_out(context) => {
                     return Err(Outcome::Failed(self.describe_failure(context, coordination)));
                 }
-                Selection::Silent => {
-                    // Requests for a key without a quorum must not block the other keys. But while
-                    // all signers are slow, silence is a sign of load, and a free slot would add to it.
-                    let now = context.get_now();
-                    if now - coordination.admitted_at >= self.bound_load_delay(now, coordination)
-                        && coordination.has_slot
-                    {
-                        if !self.can_release_slot(context) {
-                            return Err(Outcome::Failed(
-                                self.describe_failure(context, coordination),
-                            ));
-                        }
-                        // The first signers to return get the whole window, in the costlier protocol.
-                        if let Some(slot_count) =
-                            coordination.attempts.first().map(|attempt| attempt.slot_count)
-                        {
-                            self.get_window(coordination).record_silence(slot_count);
-                        }
-                        self.release_slot(coordination);
-                    }
-                    return Ok(None);
-                }
-                Selection::Delayed | Selection::Impossible => return Ok(None),
+                Selection::Silent | Selection::Delayed | Selection::Impossible => return Ok(None),
             }
         }
     }
@@ -509,114 +495,15 @@ impl Planner {
     }
 
     pub(super) fn get_window(&mut self, coordination: &SigningCoordination) -> &mut Window {
-        &mut self.admission_queues[coordination.queue_id.get_index()].window
-    }
-
-    /// S6: if a session's `duration` is close to its timeout, marks the pairs of `winner` and of its
-    /// open attempts, and moves the requests that depend on slow pairs to their window.
-    pub(super) fn record_slow_pairs(
-        &mut self,
-        context: &Context,
-        coordination: &mut SigningCoordination,
-        winner: Option<&Attempt>,
-        duration: Duration,
-    ) {
-        if duration <= STARVATION_DELAY {
-            return;
-        }
-        let (now, protocol) = (context.get_now(), coordination.queue_id.protocol);
-        // A signer that was paused is not slow afterwards.
-        let was_paused = |peer: &NodeId| {
-            context.peer_health[peer].get_silence_since(coordination.admitted_at, now)
-                > duration / 2
-        };
-        let attempts = coordination.attempts.iter().chain(winner);
-        let attempts = attempts.filter(|attempt| !attempt.peers.iter().any(was_paused));
-        let mut has_new_pair = false;
-        for pair in attempts.filter_map(|attempt| attempt.peers[..].try_into().ok()) {
-            has_new_pair |= self.slow_pairs.add_pair(now, protocol, pair);
-        }
-        let others = self.coordinations.values_mut().take_while(|_| has_new_pair).map(Box::as_mut);
-        for open in others.chain([coordination]).filter(|open| !open.queue_id.is_slow) {
-            let new_id =
-                self.slow_pairs.select_queue(context, open.queue_id.protocol, &open.holders);
-            let old_id = std::mem::replace(&mut open.queue_id, new_id);
-            let slot_count = usize::from(open.has_slot) * count_slots(&open.request);
-            self.admission_queues[old_id.get_index()].window.used_slot_count -= slot_count;
-            self.admission_queues[new_id.get_index()].window.used_slot_count += slot_count;
-        }
-    }
-
-    /// S6: adapts the window to a session that took `delay` longer than its round trips.
-    pub(super) fn record_session(
-        &mut self,
-        context: &Context,
-        coordination: &SigningCoordination,
-        delay: Duration,
-    ) {
-        let target = get_delay_target(context.limits.latency_target, coordination);
-        let queue_delay =
-            coordination.own_delay.max(self.common_delay.get_grace_period(context.get_now()));
-        if coordination.queue_id.is_slow && delay > target {
-            let protocol = coordination.queue_id.protocol;
-            self.slow_pairs.confirm_pairs(context.get_now(), protocol, &coordination.holders);
-        }
-        let window = self.get_window(coordination);
-        if queue_delay >= context.limits.latency_target / 3 {
-            window.congested_at = Some(context.get_now());
-        }
-        if coordination.has_slot {
-            window.record_delay(delay, target, count_slots(&coordination.request));
-        }
-        window.update_starvation_limit(context.get_now(), delay, target);
-    }
-
-    /// S6: when silent holders return, their requests resume within the window, not all at once.
-    /// A late one goes behind the queue unless it has an open attempt, and starts no session that its
-    /// deadline would cancel.
-    fn acquire_slot(&mut self, context: &Context, coordination: &mut SigningCoordination) -> bool {
-        let now = context.get_now();
-        let AdmissionQueue { queue, window } =
-            &mut self.admission_queues[coordination.queue_id.get_index()];
-        let has_room =
-            match coordination.requester.call.get_age(now) < context.limits.latency_target {
-                true => window.can_resume_request(),
-                false => {
-                    let has_turn = match coordination.attempts.is_empty() {
-                        true => window.has_free_slot() && queue.get_slot_count() == 0,
-                        false => window.can_resume_request(),
-                    };
-                    has_turn && now + window.session_time < coordination.deadline
-                }
-            };
-        if !coordination.has_slot && has_room {
-            window.used_slot_count += count_slots(&coordination.request);
-            self.released_slot_count -= count_slots(&coordination.request);
-            coordination.has_slot = true;
-        }
-        coordination.has_slot
-    }
-
-    /// Bounds the payloads of the requests without a slot, and leaves an eighth for the other keys.
-    fn can_release_slot(&self, context: &Context) -> bool {
-        self.released_slot_count <= context.limits.coordinated_signatures / 8 * 7
-    }
-
-    fn release_slot(&mut self, coordination: &mut SigningCoordination) {
-        if std::mem::take(&mut coordination.has_slot) {
-            self.get_window(coordination).used_slot_count -= count_slots(&coordination.request);
-            self.released_slot_count += count_slots(&coordination.request);
-        }
+        self.get_controller(coordination.slot.group_id).get_window(&coordination.slot)
     }
 
     fn finish_coordination(
         &mut self,
         context: &mut Context,
-        mut coordination: SigningCoordination,
+        coordination: SigningCoordination,
         outcome: Outcome,
     ) {
-        self.release_slot(&mut coordination);
-        self.released_slot_count -= count_slots(&coordination.request);
         let SigningCoordination {
             requester,
             request,
@@ -626,8 +513,10 @@ impl Planner {
             history,
             timer,
             admitted_at,
+            slot,
             ..
         } = coordination;
+        self.get_controller(slot.group_id).release_slot(slot);
         timer.into_iter().for_each(|(_, timer)| context.cancel_timer(timer));
         attempts.iter().for_each(|attempt| self.close_attempt(context, attempt));
         let call = &requester.call;
@@ -647,10 +536,6 @@ impl Planner {
             Outcome::Failed(error) => {
                 context.log_request(&request, call, || error.message.clone());
                 context.refuse_request(requester, &request, error);
-            }
-            Outcome::Requeued => {
-                let queued = QueuedRequest { requester, request: Arc::unwrap_or_clone(request) };
-                self.enqueue_request(context, coordination.queue_id, queued);
             }
             Outcome::Stale => {
                 context.emit_event(Event::KeyRequested { sender: context.id, key_id });
@@ -684,16 +569,4 @@ impl Planner {
             }
         }
     }
-}
-
-/// Returns the delay above which the session of `coordination` shrinks its window.
-///
-/// Both windows fill the same nodes' queues, which an ECDSA session passes more often. A batch
-/// keeps those queues shorter, for the single requests beside it.
-fn get_delay_target(latency_target: Duration, coordination: &SigningCoordination) -> Duration {
-    let target = match Protocol::from(coordination.target.get_scheme()) {
-        Protocol::Frost => latency_target / 10,
-        Protocol::Ecdsa => latency_target / 4,
-    };
-    if coordination.requester.call.is_batch(&coordination.request) { target / 2 } else { target }
 }

@@ -10,8 +10,8 @@ use crate::{Instant, NodeId, RecordDigest};
 #[derive(Default)]
 pub(super) struct History {
     holders: BTreeMap<NodeId, HolderHistory>,
-    /// By the signers other than this node.
-    quorums: BTreeMap<Vec<NodeId>, QuorumHistory>,
+    /// The attempts of 3 signers, by those other than this node.
+    quorums: Vec<([NodeId; 2], QuorumHistory)>,
     /// Whether the latest failure or stall has identified a faulty signer.
     pub(super) has_culprit: bool,
     /// The failures and stalls that identified no signer.
@@ -31,6 +31,7 @@ pub(super) struct HolderHistory {
 #[derive(Default)]
 pub(super) struct QuorumHistory {
     pub(super) attempt_count: u32,
+    pub(super) first_attempt_at: Instant,
     pub(super) next_attempt_at: Instant,
     pub(super) is_unlinked: bool,
 }
@@ -45,7 +46,11 @@ impl History {
     }
 
     pub(super) fn find_quorum(&self, peers: &[NodeId]) -> Option<&QuorumHistory> {
-        self.quorums.get(peers)
+        self.quorums.iter().find_map(|(pair, quorum)| (pair == peers).then_some(quorum))
+    }
+
+    fn find_quorum_mut(&mut self, peers: &[NodeId]) -> Option<&mut QuorumHistory> {
+        self.quorums.iter_mut().find_map(|(pair, quorum)| (pair == peers).then_some(quorum))
     }
 
     /// Blames each of `peers` for something that at least one of them did.
@@ -71,20 +76,26 @@ impl History {
 
     /// Notes an attempt with `peers`, which is repeated after `delay` at the earliest.
     pub(super) fn record_attempt(&mut self, now: Instant, peers: &[NodeId], delay: Duration) {
-        self.quorums.entry(peers.into()).or_default().attempt_count += 1;
+        if let Some(quorum) = self.find_quorum_mut(peers) {
+            quorum.attempt_count += 1;
+        } else if let Ok(pair) = peers.try_into() {
+            let quorum =
+                QuorumHistory { attempt_count: 1, first_attempt_at: now, ..Default::default() };
+            self.quorums.push((pair, quorum));
+        }
         self.delay_quorum(now, peers, delay);
     }
 
     /// Delays the next attempt with `peers` by `delay`, doubled for each repetition up to 16 times.
     pub(super) fn delay_quorum(&mut self, now: Instant, peers: &[NodeId], delay: Duration) {
-        if let Some(quorum) = self.quorums.get_mut(peers) {
+        if let Some(quorum) = self.find_quorum_mut(peers) {
             quorum.next_attempt_at = now + delay * (1 << (quorum.attempt_count - 1).min(4));
         }
     }
 
     /// Notes that two of `peers` have no link with each other.
     pub(super) fn exclude_quorum(&mut self, peers: &[NodeId]) {
-        if let Some(quorum) = self.quorums.get_mut(peers) {
+        if let Some(quorum) = self.find_quorum_mut(peers) {
             quorum.is_unlinked = true;
         }
     }

@@ -1,19 +1,21 @@
 //! The coordinator of a request: its queue, its choice of signers, its retries and its hedges.
 //!
-//! A request passes through `admission`, `coordinator` (with `selection`), `attempt` and `result`.
+//! A request passes through `admission` (with `controller`), `coordinator` (with `selection` and
+//! `decision`), `attempt` and `result`.
 //! The planner holds no secret.
 
 mod admission;
 mod attempt;
+mod controller;
 mod coordinator;
+mod decision;
 mod history;
 mod invariant;
+mod job_delay;
 mod lost_keys;
 mod queue;
-mod quorum_loads;
 mod result;
 mod selection;
-mod slow_pairs;
 mod turns;
 mod window;
 
@@ -22,47 +24,41 @@ use std::time::Duration;
 
 use keymend_crypto::Scheme;
 
-use self::admission::AdmissionQueue;
 pub(super) use self::admission::VerifiedRequest;
+use self::controller::AdmissionController;
 use self::coordinator::SigningCoordination;
+use self::job_delay::JobDelay;
 use self::lost_keys::LostKeys;
-use self::quorum_loads::QuorumLoads;
-use self::slow_pairs::SlowPairs;
-use super::SignMessage;
 use super::input::{SigningResult, SigningTimer};
-use super::interface::{Report, SIGNING_TIMEOUT};
+use super::interface::Report;
 use super::scheme::Schemes;
 use super::suspension::Suspensions;
+use super::{Method, SignMessage};
 use crate::api::NodeState;
-use crate::attempts::AttemptBudget;
+use crate::decision::HedgeBudget;
 use crate::key::KeyEntry;
 use crate::link::HEARTBEAT_INTERVAL;
-use crate::peer_health::DelayEstimate;
-use crate::{BootId, Context, NodeId};
+use crate::peer_health::MAX_JITTER;
+use crate::{BootId, Context, Instant, Limits, NodeId};
 
 /// The delay that each open session or queued request adds to the load that a node reports.
 const SESSION_LOAD: Duration = Duration::from_micros(200);
 /// A longer queue delays no session of another coordinator.
 const MAX_REPORTED_QUEUE_LENGTH: usize = 64;
+/// The capacity of the budget of hedges.
+const MAX_TOKEN_COUNT: u32 = 256;
 
 /// A node's signing state.
 pub(crate) struct Planner {
     pub(super) schemes: Schemes,
-    /// By [`QueueId::get_index`].
-    admission_queues: [AdmissionQueue; QueueId::ALL.len()],
-    slow_pairs: SlowPairs,
-    coordinations: BTreeMap<u64, Box<SigningCoordination>>,
-    /// The slots that `coordinations` have released, because they wait for silent holders.
-    released_slot_count: usize,
-    quorum_loads: QuorumLoads,
+    /// By [`Protocol`].
+    controllers: [AdmissionController; 2],
     has_queue_timer: bool,
-    budget: AttemptBudget,
-    /// The delay of each attempt's first response, which one slow peer cannot raise.
-    common_delay: DelayEstimate,
-    /// The pairs of other signers, each in ascending order, whose link may be cut (S5).
-    unlinked_pairs: Suspensions<[NodeId; 2], 500, 16_000>,
-    /// The holders whose response to a five-holder attempt came after its hedge had ended, or never.
-    late_holders: Suspensions<NodeId, 20, 1000>,
+    coordinations: BTreeMap<u64, Box<SigningCoordination>>,
+    job_delay: JobDelay,
+    budget: HedgeBudget,
+    /// The pairs of other signers, each in ascending order, that answer probes but do not sign (S5).
+    suspended_pairs: Suspensions<(Method, [NodeId; 2]), 500, 16_000>,
     lost_keys: LostKeys,
     has_warmed_up: bool,
 }
@@ -74,44 +70,14 @@ enum Protocol {
     Ecdsa,
 }
 
-/// Identifies a queue and its window.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct QueueId {
-    protocol: Protocol,
-    /// Whether it serves the keys that depend on [`SlowPairs`].
-    is_slow: bool,
-}
+impl Protocol {
+    const ALL: [Self; 2] = [Self::Frost, Self::Ecdsa];
 
-impl QueueId {
-    const ALL: [Self; 4] = [
-        Self { protocol: Protocol::Frost, is_slow: false },
-        Self { protocol: Protocol::Frost, is_slow: true },
-        Self { protocol: Protocol::Ecdsa, is_slow: false },
-        Self { protocol: Protocol::Ecdsa, is_slow: true },
-    ];
-
-    /// Returns the index in [`Self::ALL`].
-    fn get_index(self) -> usize {
-        2 * self.protocol as usize + usize::from(self.is_slow)
-    }
-}
-
-impl Default for Planner {
-    fn default() -> Self {
-        Self {
-            schemes: Schemes::default(),
-            admission_queues: QueueId::ALL.map(|queue_id| AdmissionQueue::new(queue_id.protocol)),
-            slow_pairs: SlowPairs::default(),
-            coordinations: BTreeMap::new(),
-            released_slot_count: 0,
-            quorum_loads: QuorumLoads::default(),
-            has_queue_timer: false,
-            budget: AttemptBudget::default(),
-            common_delay: DelayEstimate::default(),
-            unlinked_pairs: Suspensions::default(),
-            late_holders: Suspensions::default(),
-            lost_keys: LostKeys::default(),
-            has_warmed_up: false,
+    /// Returns the method that needs only 3 holders.
+    fn get_threshold_method(self) -> Method {
+        match self {
+            Self::Frost => Method::Frost,
+            Self::Ecdsa => Method::EcdsaThree,
         }
     }
 }
@@ -126,6 +92,21 @@ impl From<Scheme> for Protocol {
 }
 
 impl Planner {
+    pub(crate) fn new(limits: &Limits) -> Self {
+        Self {
+            schemes: Schemes::default(),
+            controllers: Protocol::ALL
+                .map(|protocol| AdmissionController::new(protocol, limits.latency_target)),
+            has_queue_timer: false,
+            coordinations: BTreeMap::new(),
+            job_delay: JobDelay::default(),
+            budget: HedgeBudget::new(MAX_TOKEN_COUNT),
+            suspended_pairs: Suspensions::default(),
+            lost_keys: LostKeys::default(),
+            has_warmed_up: false,
+        }
+    }
+
     /// For a probe, `is_recovered` says whether this node's recovery is complete.
     pub(crate) fn handle_message(
         &mut self,
@@ -135,21 +116,26 @@ impl Planner {
         is_recovered: bool,
     ) {
         // A node of another cell probes the holders to which it has forwarded requests.
-        let is_probe = matches!(message, SignMessage::Probe | SignMessage::ProbeAck { .. });
+        let is_probe = matches!(message, SignMessage::Probe { .. } | SignMessage::ProbeAck { .. });
         if !is_probe && sender != context.id && !context.links.get_cell_peers().contains(&sender) {
             return;
         }
         let now = context.get_now();
-        context.get_health(sender).record_message(now);
+        let attempt_id = message.find_answered_attempt(context.id);
+        context.get_health(sender).record_message(now, attempt_id);
         match message {
             SignMessage::Refusal { attempt_id, reason } => {
                 self.accept_refusal(context, sender, attempt_id, reason)
             }
-            SignMessage::Probe => self.answer_probe(context, sender, is_recovered),
-            SignMessage::ProbeAck { is_recovered, is_idle } => {
+            SignMessage::Probe { sent_us } => {
+                self.answer_probe(context, sender, sent_us, is_recovered)
+            }
+            SignMessage::ProbeAck { sent_us, job_delay_us, is_recovered } => {
+                let job_delay = Duration::from_micros(job_delay_us.into());
+                let latency_target = context.limits.latency_target;
                 let health = context.get_health(sender);
                 health.is_recovered = is_recovered;
-                health.record_idleness(is_idle);
+                health.record_probe(now, Instant(sent_us), job_delay, latency_target);
             }
             message => self.schemes.handle_message(context, sender, message),
         }
@@ -175,6 +161,7 @@ impl Planner {
         result: SigningResult,
     ) {
         self.schemes.finish_signing_job(cost);
+        self.job_delay.finish_job(cost);
         match result {
             SigningResult::Verified(verified) => self.finish_verification(context, verified),
             SigningResult::Scheme(result) => self.schemes.handle_result(context, result),
@@ -189,16 +176,11 @@ impl Planner {
         peer_id: NodeId,
         boot_id: BootId,
     ) {
-        let (now, has_met_peer) = (context.get_now(), self.schemes.has_met_peer(peer_id));
         let is_cell_peer = context.links.get_cell_peers().contains(&peer_id);
-        if !is_cell_peer && !has_met_peer {
+        if !is_cell_peer && !self.schemes.has_met_peer(peer_id) {
             return;
         }
-        let health = context.get_health(peer_id);
-        health.record_message(now);
-        if has_met_peer {
-            health.record_return(now);
-        }
+        context.get_health(peer_id).reset_measurements();
         if self.schemes.handle_peer_connected(context, peer_id, boot_id) {
             context.get_health(peer_id).is_recovered = false;
             // A new process can have a restored disk or salvaged shares.
@@ -238,20 +220,11 @@ impl Planner {
             .collect();
         round_trips.sort_unstable();
         let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
-        for queue_id in QueueId::ALL {
-            let window = &mut self.admission_queues[queue_id.get_index()].window;
-            if median < window.round_trip || !window.lacks_bandwidth(context.get_now()) {
-                window.round_trip = median;
-            }
-            window.congested_at.take_if(|time| context.get_now() - *time > 2 * SIGNING_TIMEOUT);
-            if self.coordinations.values().all(|coordination| coordination.queue_id != queue_id) {
-                window.expire_starvation(context.get_now());
-            }
-        }
+        self.controllers
+            .iter_mut()
+            .for_each(|controller| controller.handle_tick(context.get_now(), median));
         self.budget.record_time(HEARTBEAT_INTERVAL);
-        self.unlinked_pairs.remove_expired_entries(context.get_now());
-        self.slow_pairs.remove_expired_entries(context.get_now());
-        self.late_holders.remove_expired_entries(context.get_now());
+        self.suspended_pairs.remove_expired_entries(context.get_now());
         self.lost_keys.remove_expired_entries(context.get_now());
         for peer_id in peer_ids.into_iter().chain([context.id]) {
             self.maintain_peer(context, peer_id);
@@ -289,6 +262,7 @@ impl Planner {
             }
         }
         self.activate_requests(context);
+        self.job_delay.record_backlog(context.get_now(), self.schemes.get_backlog());
         let session_count = self.schemes.count_sessions()
             + self.count_queued_slots().min(MAX_REPORTED_QUEUE_LENGTH);
         context.load = (self.schemes.get_backlog() + SESSION_LOAD * session_count as u32).into();
@@ -304,14 +278,21 @@ impl Planner {
                 && context.links.get_cell_peers().iter().all(is_set_up));
     }
 
-    fn answer_probe(&mut self, context: &mut Context, peer_id: NodeId, is_recovered: bool) {
+    fn answer_probe(
+        &mut self,
+        context: &mut Context,
+        peer_id: NodeId,
+        sent_us: u64,
+        is_recovered: bool,
+    ) {
         if context.state == NodeState::Serving {
             self.update_warm_up(context, is_recovered);
             context.send_message(
                 peer_id,
                 SignMessage::ProbeAck {
                     is_recovered: self.has_warmed_up && is_recovered,
-                    is_idle: self.schemes.get_backlog().is_zero(),
+                    sent_us,
+                    job_delay_us: self.job_delay.get_delay(context.get_now()).as_micros() as u32,
                 },
             );
         }
@@ -324,9 +305,15 @@ impl Planner {
         let is_linked = context.state == NodeState::Serving
             && peer_id != context.id
             && context.has_link(peer_id);
-        if is_linked && !context.get_health(peer_id).is_recovered {
-            // The answer is not timed, or a node that is still starting would count as silent.
-            context.send_message(peer_id, SignMessage::Probe);
+        let (now, health) =
+            (context.get_now(), context.peer_health.get(&peer_id).filter(|_| is_linked));
+        if health.is_some_and(|health| !health.is_recovered) {
+            // A missing answer is not timed, or a node that is still starting would count as silent.
+            context.send_message(peer_id, SignMessage::Probe { sent_us: now.0 });
+        } else if health.is_some_and(|health| {
+            health.predict_response_time(now) > health.get_round_trip() + MAX_JITTER
+        }) {
+            context.probe_peer(peer_id);
         }
     }
 

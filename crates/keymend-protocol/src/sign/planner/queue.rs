@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use keymend_crypto::identity::PublicKey;
 
+use super::controller::GroupId;
 use super::turns::Turns;
 use crate::api::Request;
-use crate::invariant::{InvariantResult, require_equal};
 use crate::route::{Origin, Requester};
 use crate::sign::signer::{get_arguments, get_payload_length};
 use crate::{Instant, KeyId, Limits, NodeId};
@@ -19,6 +19,7 @@ const DERIVATION_STEPS_PER_SLOT: usize = 16;
 pub(super) struct QueuedRequest {
     pub(super) requester: Requester,
     pub(super) request: Request,
+    pub(super) group_id: GroupId,
 }
 
 impl QueuedRequest {
@@ -45,12 +46,54 @@ pub(super) fn count_slots(request: &Request) -> usize {
     count_queue_slots(request) + step_count / DERIVATION_STEPS_PER_SLOT
 }
 
-/// A bounded queue that gives each waiting client the same number of slots over time.
+/// The slots that all queues of one protocol hold.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct QueueUsage {
+    pub(super) slot_count: usize,
+    by_client: BTreeMap<PublicKey, usize>,
+    by_forwarder: BTreeMap<NodeId, usize>,
+}
+
+impl QueueUsage {
+    /// A client can fill half of what the others have left, so a further client always finds room.
+    pub(super) fn has_room(&self, limits: &Limits, queued: &QueuedRequest) -> bool {
+        let client_count = self.by_client.get(&queued.request.authorization.client);
+        let forwarded_count = queued.get_forwarder().and_then(|id| self.by_forwarder.get(&id));
+        client_count.unwrap_or(&0) + self.slot_count < limits.queued_signing_items
+            && *forwarded_count.unwrap_or(&0) < limits.forwarded_slots_per_peer
+    }
+
+    pub(super) fn add_request(&mut self, queued: &QueuedRequest) {
+        self.change_counts(queued, 1);
+    }
+
+    pub(super) fn remove_request(&mut self, queued: &QueuedRequest) {
+        self.change_counts(queued, -1);
+    }
+
+    fn change_counts(&mut self, queued: &QueuedRequest, sign: isize) {
+        let change = sign * count_queue_slots(&queued.request).cast_signed();
+        self.slot_count = self.slot_count.strict_add_signed(change);
+        change_count(&mut self.by_client, queued.request.authorization.client, change);
+        if let Some(node_id) = queued.get_forwarder() {
+            change_count(&mut self.by_forwarder, node_id, change);
+        }
+    }
+}
+
+fn change_count<K: Copy + Ord>(counts: &mut BTreeMap<K, usize>, key: K, change: isize) {
+    let count = counts.entry(key).or_default();
+    *count = count.strict_add_signed(change);
+    if *count == 0 {
+        counts.remove(&key);
+    }
+}
+
+/// A queue that gives each waiting client the same number of slots over time.
 #[derive(Default)]
 pub(super) struct FairQueue {
     clients: BTreeMap<PublicKey, ClientQueue>,
-    slot_count: usize,
-    forwarded_slot_counts: BTreeMap<NodeId, usize>,
+    request_count: usize,
     /// The `served_slot_count` that the last client had when its turn began.
     virtual_time: u64,
 }
@@ -59,48 +102,49 @@ pub(super) struct FairQueue {
 struct ClientQueue {
     /// Single requests, which go first, and batches.
     turns: [Turns<QueuedRequest>; 2],
-    slot_count: usize,
     /// An idle client earns no credit: it starts at the queue's `virtual_time`.
     served_slot_count: u64,
 }
 
+impl ClientQueue {
+    fn is_waiting(&self) -> bool {
+        !self.turns.iter().all(Turns::is_empty)
+    }
+}
+
 impl FairQueue {
-    pub(super) fn get_slot_count(&self) -> usize {
-        self.slot_count
+    pub(super) fn is_empty(&self) -> bool {
+        self.request_count == 0
     }
 
-    /// Queues a request, or returns it if there is no room.
-    ///
-    /// A client can fill half of what the others have left, so a further client always finds room.
-    /// `other_slot_count` is what the protocol's other queue takes of their common limit.
-    pub(super) fn push_request(
-        &mut self,
-        limits: &Limits,
-        other_slot_count: usize,
-        now: Instant,
-        queued: QueuedRequest,
-    ) -> Option<QueuedRequest> {
-        let authorization = queued.request.authorization;
+    pub(super) fn list_requests(&self) -> impl Iterator<Item = &QueuedRequest> {
+        self.clients.values().flat_map(|client| &client.turns).flat_map(Turns::list_items)
+    }
+
+    /// Returns the single calls of the same client and key that go before `queued`.
+    pub(super) fn count_calls_ahead(&self, queued: &QueuedRequest) -> usize {
+        let client = self.clients.get(&queued.request.authorization.client);
+        client.map_or(0, |client| client.turns[0].count_fresh_calls(&queued.get_key_id()))
+    }
+
+    pub(super) fn push_request(&mut self, now: Instant, queued: QueuedRequest) {
+        let (authorization, call) = (queued.request.authorization, queued.requester.call);
         let client = self.clients.entry(authorization.client).or_default();
-        let forwarded = queued
-            .get_forwarder()
-            .map(|node_id| self.forwarded_slot_counts.entry(node_id).or_default());
-        if client.slot_count + self.slot_count + other_slot_count >= limits.queued_signing_items
-            || forwarded.as_ref().is_some_and(|count| **count >= limits.forwarded_slots_per_peer)
-        {
-            return Some(queued);
-        }
-        let slot_count = count_queue_slots(&queued.request);
-        for count in forwarded.into_iter().chain([&mut client.slot_count, &mut self.slot_count]) {
-            *count += slot_count;
-        }
         client.served_slot_count = client.served_slot_count.max(self.virtual_time);
-        let (key_id, age) = (queued.get_key_id(), queued.requester.call.get_age(now));
-        let is_batch = queued.requester.call.is_batch(&queued.request);
-        let request_id = (!is_batch).then_some(queued.request.item.request_id);
-        let turns = &mut client.turns[usize::from(is_batch)];
-        turns.push_item(now, (authorization.signature, request_id), key_id, age, queued);
-        None
+        self.request_count += 1;
+        let is_batch = call.is_batch(&queued.request);
+        let call_id =
+            (authorization.signature, (!is_batch).then_some(queued.request.item.request_id));
+        // An item that comes from another queue has just had its batch's turn there.
+        let since = if is_batch { now } else { call.received_at };
+        let prior_age = call.get_age(call.received_at);
+        client.turns[usize::from(is_batch)].push_item(
+            since,
+            call_id,
+            queued.get_key_id(),
+            prior_age,
+            queued,
+        );
     }
 
     /// Removes the next request of the client that has been served least.
@@ -109,13 +153,13 @@ impl FairQueue {
         now: Instant,
         max_fresh_age: Duration,
     ) -> Option<QueuedRequest> {
-        let waiting = self.clients.values_mut().filter(|client| client.slot_count > 0);
+        let waiting = self.clients.values_mut().filter(|client| client.is_waiting());
         let client = waiting.min_by_key(|client| client.served_slot_count)?;
         let queued = (client.turns.iter_mut())
             .find_map(|turns| turns.pop_item(now, max_fresh_age, QueuedRequest::get_key_id))?;
         self.virtual_time = client.served_slot_count;
         client.served_slot_count += count_slots(&queued.request) as u64;
-        self.release_slots(&queued);
+        self.request_count -= 1;
         Some(queued)
     }
 
@@ -128,37 +172,11 @@ impl FairQueue {
         let turns = self.clients.values_mut().flat_map(|client| &mut client.turns);
         let removed: Vec<_> =
             turns.flat_map(|turns| turns.remove_calls(now, &is_expired)).collect();
-        removed.iter().for_each(|queued| self.release_slots(queued));
+        self.request_count -= removed.len();
         self.clients.retain(|_, client| {
-            client.slot_count > 0
-                || (self.slot_count > 0 && client.served_slot_count > self.virtual_time)
+            client.is_waiting()
+                || (self.request_count > 0 && client.served_slot_count > self.virtual_time)
         });
         removed
-    }
-
-    fn release_slots(&mut self, queued: &QueuedRequest) {
-        let client = self.clients.get_mut(&queued.request.authorization.client);
-        let forwarded =
-            queued.get_forwarder().and_then(|node_id| self.forwarded_slot_counts.get_mut(&node_id));
-        let counts =
-            [client.map(|client| &mut client.slot_count), forwarded, Some(&mut self.slot_count)];
-        counts.into_iter().flatten().for_each(|count| *count -= count_queue_slots(&queued.request));
-    }
-
-    pub(super) fn check_invariants(&self) -> InvariantResult {
-        let sum_slots = |is_counted: &dyn Fn(&QueuedRequest) -> bool| -> usize {
-            let turns = self.clients.values().flat_map(|client| &client.turns);
-            let counted = turns.flat_map(Turns::list_items).filter(|queued| is_counted(queued));
-            counted.map(|queued| count_queue_slots(&queued.request)).sum()
-        };
-        for (node_id, slot_count) in &self.forwarded_slot_counts {
-            let expected = sum_slots(&|queued| queued.get_forwarder() == Some(*node_id));
-            require_equal("forwarded_slot_counts", *slot_count, expected)?;
-        }
-        for (key, client) in &self.clients {
-            let expected = sum_slots(&|queued| queued.request.authorization.client == *key);
-            require_equal("a client's slot_count", client.slot_count, expected)?;
-        }
-        require_equal("the queue's slot_count", self.slot_count, sum_slots(&|_| true))
     }
 }

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use keymend_crypto::THRESHOLD;
-
 use super::Planner;
 use super::attempt::{Attempt, Phase};
 use super::coordinator::{Outcome, SigningCoordination};
+use super::selection::scale_response_time;
 use crate::api::{RequestError, SignatureOutput};
 use crate::sign::interface::{Aggregate, AggregateError};
 use crate::sign::{AttemptId, Refusal};
@@ -20,15 +19,6 @@ const REFUSAL_PENALTY: Duration = Duration::from_millis(50);
 const MAX_LISTED_VERSIONS: usize = 16;
 /// How long the signers of a failure that identified nobody rank behind the others.
 const FAILURE_SUSPICION: Duration = Duration::from_secs(10);
-/// The round trips of a three-holder ECDSA session with a refill.
-const MAX_SESSION_ROUND_TRIPS: u32 = 4;
-const MAX_SUSPENSION_EXTENSION: Duration = Duration::from_secs(1);
-
-impl Attempt {
-    pub(super) fn has_all_holders(&self) -> bool {
-        self.method.get_signer_count() > THRESHOLD
-    }
-}
 
 impl Planner {
     /// Ends an attempt that a signer refuses, which can be this node.
@@ -53,8 +43,8 @@ impl Planner {
                 sender,
             );
         }
-        if let Some(pair) = attempt.find_pair().filter(|_| reason == Refusal::NotLinked) {
-            self.unlinked_pairs.record_failure(context.get_now(), pair);
+        if reason == Refusal::NotLinked || (attempt.find_pair().is_none() && sender != context.id) {
+            self.suspend_signers(context, &attempt);
         }
         let outcome = match reason {
             Refusal::Rejected(error) if sender == context.id => Some(Outcome::Failed(error)),
@@ -92,14 +82,13 @@ impl Planner {
         attempt_id: AttemptId,
         result: Result<Aggregate, AggregateError>,
     ) {
-        let Some((mut coordination, mut attempt)) =
-            self.take_attempt(context, attempt_id, context.id)
+        let Some((mut coordination, attempt)) = self.take_attempt(context, attempt_id, context.id)
         else {
             return;
         };
         let outcome = match result {
             Ok(Aggregate { signature, recovery_id, unrecorded_part }) => {
-                self.record_success(context, &mut coordination, &mut attempt);
+                self.record_success(context, &coordination, &attempt);
                 let recorded = unrecorded_part.map_or(Ok(()), |event| {
                     context.record_release(&coordination.request, &attempt.record, event)
                 });
@@ -113,7 +102,7 @@ impl Planner {
             Err(AggregateError(culprits)) => {
                 coordination.record_failure(context, &attempt);
                 if culprits.is_empty() {
-                    coordination.penalize_signers(context, &attempt);
+                    coordination.suspect_signers(context, &attempt);
                 }
                 for (index, problem) in culprits {
                     let culprit = attempt.record.get_holder(index);
@@ -150,76 +139,34 @@ impl Planner {
     fn record_success(
         &mut self,
         context: &mut Context,
-        coordination: &mut SigningCoordination,
-        winner: &mut Attempt,
+        coordination: &SigningCoordination,
+        winner: &Attempt,
     ) {
         let now = context.get_now();
-        winner.token.take().into_iter().for_each(|token| self.budget.refund_token(token));
-        for overtaken in coordination.attempts.iter().filter(|attempt| attempt.is_overdue) {
-            if let Some(pair) = overtaken.find_pair()
-                && (overtaken.find_stall_duration(context).is_some()
-                    || (overtaken.created_at < winner.created_at
-                        && !pair.iter().any(|peer| context.is_silent(*peer))))
-            {
-                self.unlinked_pairs.record_failure(now, pair);
-            }
-        }
-        winner.find_pair().iter().for_each(|pair| self.unlinked_pairs.record_success(pair));
-        for peer in &winner.peers {
-            let health = context.get_health(*peer);
-            health.clear_suspicion();
-            if winner.has_all_holders() {
-                health.set_reliable(now, true);
-                self.late_holders.record_success(peer);
-            }
-        }
-        // A holder that answers probes but withholds its part must not cost every request a hedge.
-        for overtaken in coordination
-            .attempts
-            .iter()
-            .filter(|attempt| attempt.is_overdue && attempt.has_all_holders())
-        {
-            if overtaken.peers.iter().any(|peer| context.is_silent(*peer)) {
-                // Its silence excludes it, and for no longer than that lasts.
-                continue;
-            }
-            if let Phase::Proposed(_) = overtaken.phase {
-                let awaited = self.schemes.list_awaited(context, overtaken.method, overtaken.id);
-                for peer in awaited {
-                    // Each trial of a distant holder stalls the requests of several round trips.
-                    let extension = 25 * context.get_health(peer).get_round_trip();
-                    self.late_holders
-                        .record_failure(now + extension.min(MAX_SUSPENSION_EXTENSION), peer);
-                }
-            } else {
-                // Any holder can stall another in a later round, so none of them is blamed.
-                self.schemes.record_five_holder_stall(context, overtaken.record.holders);
-            }
-        }
-        let duration = coordination.own_delay + (now - winner.created_at);
-        self.record_slow_pairs(context, coordination, Some(winner), duration);
-        let (window, mut network_time) =
-            (self.get_window(coordination), winner.bound_network_time(context));
-        // With full pools, only its duration shows that a session queued behind their refills.
-        let target = context.limits.latency_target;
-        let max_duration = if winner.refill_time.is_some() { target } else { target * 3 / 2 };
-        if winner.find_pair().is_some() && duration > max_duration {
-            window.late_refill_at = Some(now);
-        }
-        if window.lacks_bandwidth(now) {
-            network_time = network_time.min(MAX_SESSION_ROUND_TRIPS * window.round_trip);
-        }
-        let delay = duration.saturating_sub(network_time);
-        if delay > context.limits.latency_target / 2 {
-            window.congested_at = Some(now);
-        }
-        self.record_session(context, coordination, delay);
-        self.get_window(coordination).record_success_delay(now, delay);
-        self.get_window(coordination).record_session_time(duration);
+        self.budget.refund_tokens(winner.token_count);
+        winner.find_pair().iter().for_each(|pair| self.suspended_pairs.record_success(pair));
+        winner.peers.iter().for_each(|peer| context.get_health(*peer).suspected_until = now);
+        let round_trip = self.get_window(coordination).get_round_trip();
+        let idle_time = scale_response_time(winner.method, round_trip)
+            + round_trip * winner.has_awaited_refill.into()
+            + context.audit_delay.get_delay(now);
+        let delay = (coordination.own_delay + (now - winner.created_at)).saturating_sub(idle_time);
+        let controller = self.get_controller(coordination.slot.group_id);
+        controller.record_session_delay(&coordination.slot, delay);
+        controller.get_window(&coordination.slot).record_success(delay);
     }
 }
 
 impl SigningCoordination {
+    /// Notes a failure that identified nobody. If all holders signed, it says nothing about any.
+    fn suspect_signers(&mut self, context: &mut Context, attempt: &Attempt) {
+        self.history.record_unattributed(&attempt.peers);
+        let deadline = context.get_now() + FAILURE_SUSPICION;
+        for peer in attempt.find_pair().into_iter().flat_map(|(_, pair)| pair) {
+            context.get_health(peer).suspected_until = deadline;
+        }
+    }
+
     fn record_failure(&mut self, context: &Context, attempt: &Attempt) {
         (self.has_failure, self.history.has_culprit) = (true, true);
         self.history.delay_quorum(context.get_now(), &attempt.peers, RETRY_DELAY);
@@ -241,12 +188,11 @@ impl SigningCoordination {
                     .iter()
                     .for_each(|peer| self.history.get_or_insert_holder(*peer).failure_score += 1);
             }
-            Refusal::CheckFailed => return self.penalize_signers(context, attempt),
+            Refusal::CheckFailed => return self.suspect_signers(context, attempt),
             Refusal::Rejected(RequestError { code, .. }) => {
                 holder.exclusion = Some(format!("refused with the code {code:?}"))
             }
             Refusal::VersionMissing(mut versions) => {
-                context.get_health(sender).is_recovered &= !versions.is_empty();
                 versions.truncate(MAX_LISTED_VERSIONS);
                 holder.versions = Some(versions);
                 holder.failure_score += 1;
@@ -259,14 +205,5 @@ impl SigningCoordination {
         }
         let deadline = context.get_now() + REFUSAL_PENALTY;
         context.get_health(sender).avoid_until(deadline);
-    }
-
-    /// Notes a failure that identified nobody. If all holders signed, it says nothing about any.
-    fn penalize_signers(&mut self, context: &mut Context, attempt: &Attempt) {
-        self.history.record_unattributed(&attempt.peers);
-        if !attempt.has_all_holders() {
-            let deadline = context.get_now() + FAILURE_SUSPICION;
-            attempt.peers.iter().for_each(|peer| context.get_health(*peer).suspect_until(deadline));
-        }
     }
 }

@@ -53,13 +53,21 @@ impl<T> Default for Turns<T> {
 }
 
 impl<T> Turns<T> {
+    pub(super) fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub(super) fn count_fresh_calls(&self, key_id: &KeyId) -> usize {
+        self.fresh_calls.get(key_id).map_or(0, VecDeque::len)
+    }
+
     pub(super) fn list_items(&self) -> impl Iterator<Item = &T> {
         self.calls.values().flat_map(|call| &call.items)
     }
 
     pub(super) fn push_item(
         &mut self,
-        now: Instant,
+        waiting_since: Instant,
         call_id: CallId,
         key_id: KeyId,
         prior_age: Duration,
@@ -68,8 +76,7 @@ impl<T> Turns<T> {
         if let Some(call) = self.calls.get_mut(&call_id) {
             return call.items.push_back(item);
         }
-        self.calls
-            .insert(call_id, WaitingCall { items: [item].into(), waiting_since: now, prior_age });
+        self.calls.insert(call_id, WaitingCall { items: [item].into(), waiting_since, prior_age });
         self.append_turn(key_id, call_id);
     }
 

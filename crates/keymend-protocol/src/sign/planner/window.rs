@@ -1,189 +1,165 @@
-//! How many requests of one protocol a coordinator has in progress (S6).
+//! How many requests a coordinator has in progress (S6).
 
 use std::time::Duration;
 
 use super::Protocol;
-use crate::Instant;
-use crate::sign::interface::SIGNING_TIMEOUT;
+use crate::sign::Method;
 
-/// A delay beyond this multiple of the target shrinks the window, whatever its cause.
-const MAX_TARGET_FACTOR: u32 = 4;
-
-/// Sessions with a longer delay are close to their timeout, which would waste their work.
-pub(super) const STARVATION_DELAY: Duration = SIGNING_TIMEOUT.checked_div(2).unwrap();
+/// A smaller window tolerates a longer delay, in inverse proportion to its size. A delay can have
+/// other causes than load, and a fixed target would then shrink the window to nothing.
+const FULL_TARGET_SIZE: f32 = 56.0;
+/// The longest delay that a small window tolerates, as a multiple of the target.
+const MAX_TARGET_FACTOR: f32 = 8.0;
+/// A batch keeps the signers' queues shorter by this factor, for the single requests beside it.
+const BATCH_DELAY_FACTOR: u32 = 4;
+/// The highest rate, per second, whose sessions in transit are added to the size. They cause no load.
+const TRANSIT_RATE: f32 = 500.0;
+/// The open hedges of five holders by three, besides those in transit.
+const MAX_FALLBACK_COUNT: f32 = 44.0;
+/// The number of recent samples that a mean reflects.
+const SMOOTHING: f32 = 8.0;
 
 /// A window that keeps the delay of sessions near a target, so that an overload waits in the
 /// coordinator's queue, where it can be ordered and refused, and not at the signers.
+///
+/// By Little's law, a session's delay divided by the slots in use is the time per slot. The size
+/// follows from that one measurement.
 pub(super) struct Window {
     protocol: Protocol,
-    /// The difference from [`Self::get_initial_size`].
-    offset: f32,
-    /// The median round trip to the cell peers.
-    pub(super) round_trip: Duration,
+    target: Duration,
     pub(super) used_slot_count: usize,
-    /// The smoothed duration of recent sessions.
-    pub(super) session_time: Duration,
-    /// The smoothed delay of the sessions that succeeded, and when the latest one did.
-    success_delay: (Duration, Instant),
-    /// The delay that even the smallest window has. Follows shorter delays at once.
-    delay_floor: Duration,
-    /// The end of the first of the consecutive sessions that exceeded [`STARVATION_DELAY`].
-    starved_since: Option<Instant>,
-    /// Overrides the minimum size while the signers have far too little CPU or bandwidth.
-    starvation_limit: Option<f32>,
-    last_session_at: Instant,
-    /// When a recent session showed a queue, by a late job or response or by a late success.
-    pub(super) congested_at: Option<Instant>,
-    /// When a session that had waited for or behind a refill last missed the latency target.
-    pub(super) late_refill_at: Option<Instant>,
+    /// The requests that have hedged five holders with three.
+    pub(super) fallback_count: usize,
+    size: f32,
+    /// The means of the sessions' delays in seconds, and of the work in progress beside them.
+    means: Option<(f32, f32)>,
+    /// The mean [`Method::get_cost`] of the recent attempts.
+    cost: f32,
+    round_trip: Duration,
+    max_round_trip: Duration,
+    /// How far the recent successful sessions exceeded their round trips. Follows a shorter delay at once.
+    session_delay: Duration,
 }
 
 impl Window {
-    pub(super) fn new(protocol: Protocol) -> Self {
-        Self {
+    pub(super) fn new(protocol: Protocol, latency_target: Duration, round_trip: Duration) -> Self {
+        let method = protocol.get_threshold_method();
+        let mut window = Self {
             protocol,
-            offset: 0.0,
-            round_trip: Duration::ZERO,
+            // A session passes the nodes' queues once per message.
+            target: latency_target / 16 * method.get_delay_count(),
             used_slot_count: 0,
-            session_time: Duration::ZERO,
-            success_delay: Default::default(),
-            delay_floor: Duration::ZERO,
-            starved_since: None,
-            starvation_limit: None,
-            last_session_at: Instant::default(),
-            congested_at: None,
-            late_refill_at: None,
-        }
+            fallback_count: 0,
+            size: 0.0,
+            means: None,
+            cost: method.get_cost() as f32,
+            round_trip,
+            max_round_trip: latency_target * 2 / method.get_delay_count(),
+            session_delay: Duration::ZERO,
+        };
+        window.update_size();
+        window
     }
 
     pub(super) fn has_free_slot(&self) -> bool {
-        (self.used_slot_count as f32) < self.find_confirmed_limit().unwrap_or(self.get_size())
+        (self.used_slot_count as f32) < self.size
     }
 
-    /// A request that has released its slots can exceed the window by half, or the queue would take
-    /// every slot before it.
-    pub(super) fn can_resume_request(&self) -> bool {
-        (self.used_slot_count as f32) < 1.5 * self.find_confirmed_limit().unwrap_or(self.get_size())
+    /// A window that five holders have enlarged must not move to the costlier method all at once.
+    pub(super) fn has_free_fallback(&self) -> bool {
+        (self.fallback_count as f32)
+            < MAX_FALLBACK_COUNT + 3.0 * TRANSIT_RATE * self.round_trip.as_secs_f32()
     }
 
-    /// Timeouts alone can be those of one cut pair, so they limit only the load of each pair.
-    fn find_confirmed_limit(&self) -> Option<f32> {
-        self.starvation_limit.filter(|_| self.congested_at.is_some())
+    pub(super) fn get_round_trip(&self) -> Duration {
+        self.round_trip
     }
 
-    pub(super) fn is_below_resume_limit(&self, slot_count: usize) -> bool {
-        (slot_count as f32) < 1.5 * self.starvation_limit.unwrap_or(self.get_size())
+    pub(super) fn get_session_delay(&self) -> Duration {
+        self.session_delay
     }
 
-    /// Adapts to a session that still has its `slot_count` slots, and took `delay` longer than its
-    /// round trips.
-    pub(super) fn record_delay(&mut self, delay: Duration, target: Duration, slot_count: usize) {
-        if self.used_slot_count as f32 <= self.get_min_size().ceil() {
-            self.delay_floor += delay.saturating_sub(self.delay_floor) / 8;
-        }
-        self.delay_floor = self.delay_floor.min(delay);
-        // A delay that neither varies nor grows with the window is no queueing.
-        let target = (self.delay_floor * 9 / 8).clamp(target, MAX_TARGET_FACTOR * target);
-        let step = match self.has_free_slot() {
-            _ if delay > target => -0.5,
-            false if delay < target / 2 => 1.0,
-            false => 0.25,
-            // Nothing is known about a size that is not used.
-            true => -self.offset / 64.0,
-        };
-        let size = self.get_size() + step * slot_count as f32;
-        self.offset =
-            size.clamp(self.get_min_size(), self.get_max_size()) - self.get_initial_size();
+    /// Returns the expected duration of a session.
+    pub(super) fn get_session_time(&self) -> Duration {
+        self.round_trip * self.protocol.get_threshold_method().get_delay_count() / 2
+            + self.session_delay
     }
 
-    /// Shrinks towards the initial size, for a session whose signers have fallen silent.
-    pub(super) fn record_silence(&mut self, slot_count: usize) {
-        self.offset = (self.offset - slot_count as f32).max(self.offset.min(0.0));
+    /// Returns how long `slot_count` queued slots take to enter the window.
+    pub(super) fn predict_wait(&self, slot_count: usize) -> Duration {
+        self.get_session_time().mul_f32(slot_count as f32 / self.size)
     }
 
-    /// Goes below the minimum size if even that lets sessions time out. The arguments are those of
-    /// [`Self::record_delay`].
-    pub(super) fn update_starvation_limit(
+    /// Returns the queueing if all requests in progress started an attempt with `method`. The time per
+    /// slot is an upper bound, so the result is at most the target.
+    pub(super) fn predict_queueing(&self, method: Method) -> Duration {
+        let work = (self.used_slot_count as u32 * method.get_cost()) as f32;
+        let seconds = self.means.map_or(0.0, |(delay, mean_work)| delay * work / mean_work);
+        Duration::from_secs_f32(seconds).min(self.target)
+    }
+
+    /// The queue on a saturated link lengthens the measured `round_trip`. It therefore does not rise
+    /// while sessions are late, and a session's round trips count as its delay beyond the latency target.
+    pub(super) fn set_round_trip(&mut self, round_trip: Duration) {
+        let max_delay = self.target * if self.used_slot_count > 2 { 1 } else { 4 };
+        let is_late = self.means.is_some_and(|(delay, _)| delay > max_delay.as_secs_f32());
+        self.round_trip =
+            round_trip.min(if is_late { self.round_trip } else { self.max_round_trip });
+        self.update_size();
+    }
+
+    pub(super) fn record_attempt(&mut self, method: Method) {
+        self.cost += (method.get_cost() as f32 - self.cost) / SMOOTHING;
+        self.update_size();
+    }
+
+    pub(super) fn record_success(&mut self, delay: Duration) {
+        let mean = self.means.map_or(delay, |(mean, _)| Duration::from_secs_f32(mean));
+        self.session_delay = delay.min(mean);
+    }
+
+    /// Takes `slot_count` slots. Returns the used slots, and how many can be used at the present size.
+    pub(super) fn acquire_slots(&mut self, slot_count: usize) -> [usize; 2] {
+        self.used_slot_count += slot_count;
+        [self.used_slot_count, self.used_slot_count.max(self.size.ceil() as usize)]
+    }
+
+    /// Adapts to a session that exceeded its round trips by `delay`. The counts are from
+    /// [`Self::acquire_slots`]: the sessions of a later, larger window have not delayed this one.
+    pub(super) fn record_delay(
         &mut self,
-        now: Instant,
         delay: Duration,
-        target: Duration,
+        [min_count, max_count]: [usize; 2],
+        is_batch: bool,
     ) {
-        let min_size = self.get_min_size();
-        self.last_session_at = now;
-        if delay > STARVATION_DELAY {
-            // One pause delays only the sessions that were open during it.
-            if now - *self.starved_since.get_or_insert(now) >= delay {
-                self.starvation_limit =
-                    Some((self.starvation_limit.unwrap_or(min_size) / 2.0).max(1.0));
-            }
-        } else if delay < STARVATION_DELAY / 2 {
-            let step = if delay < target { min_size / 4.0 } else { 0.25 };
-            self.starvation_limit =
-                self.starvation_limit.map(|limit| limit + step).filter(|limit| *limit < min_size);
-            self.starved_since.take_if(|_| self.starvation_limit.is_none());
-        }
+        let delay = (delay * if is_batch { BATCH_DELAY_FACTOR } else { 1 }).as_secs_f32();
+        let work = self.used_slot_count.clamp(min_count, max_count) as f32 * self.cost;
+        let (mean_delay, mean_work) = self.means.get_or_insert((delay, work));
+        *mean_delay += (delay - *mean_delay) / SMOOTHING;
+        *mean_work += (work - *mean_work) / SMOOTHING;
+        self.update_size();
     }
 
-    /// Returns whether refills may saturate the links. Their queue then lengthens the measured round
-    /// trips, which must not enlarge the window.
-    pub(super) fn lacks_bandwidth(&self, now: Instant) -> bool {
-        self.late_refill_at.is_some_and(|time| now - time < 2 * SIGNING_TIMEOUT)
-    }
-
-    /// Forgets a starvation that no recent session has confirmed.
-    pub(super) fn expire_starvation(&mut self, now: Instant) {
-        if now - self.last_session_at > 2 * SIGNING_TIMEOUT {
-            (self.starved_since, self.starvation_limit) = (None, None);
-        }
-    }
-
-    pub(super) fn record_session_time(&mut self, duration: Duration) {
-        self.session_time = (7 * self.session_time + duration) / 8;
-    }
-
-    pub(super) fn record_success_delay(&mut self, now: Instant, delay: Duration) {
-        self.success_delay = ((7 * self.get_success_delay(now) + delay) / 8, now);
-    }
-
-    /// Returns by how much a session is expected to exceed its round trips.
-    pub(super) fn estimate_delay(&self, now: Instant) -> Duration {
-        let min_delay =
-            self.find_confirmed_limit().map_or(Duration::ZERO, |_| STARVATION_DELAY / 2);
-        self.get_success_delay(now).max(min_delay)
-    }
-
-    /// Returns by how much the recent successful sessions exceeded their round trips.
-    fn get_success_delay(&self, now: Instant) -> Duration {
-        let (delay, updated_at) = self.success_delay;
-        if now - updated_at < SIGNING_TIMEOUT { delay } else { Duration::ZERO }
-    }
-
-    fn get_size(&self) -> f32 {
-        (self.get_initial_size() + self.offset).clamp(self.get_min_size(), self.get_max_size())
-    }
-
-    /// A session occupies its slots for its round trips, so the size grows with them.
-    fn get_initial_size(&self) -> f32 {
-        (self.get_min_size() + 1500.0 * self.round_trip.as_secs_f32()).min(self.get_max_size())
-    }
-
-    /// A delay can have other causes than load, and a smaller window would turn those into an overload.
-    fn get_min_size(&self) -> f32 {
-        let local_size = match self.protocol {
-            Protocol::Frost => 64.0,
-            Protocol::Ecdsa => 16.0,
+    fn update_size(&mut self) {
+        // The largest window fits a link's queue, and an idle signer's limits.
+        // A few FROST sessions saturate nothing, and must continue behind other traffic on a slow link.
+        let (min_size, initial_size, max_size) = match self.protocol {
+            Protocol::Frost => (8.0, 64.0, 512.0),
+            Protocol::Ecdsa => (1.0, 8.0, 192.0),
         };
-        // A session whose messages are in transit adds no load.
-        (local_size + 500.0 * self.round_trip.as_secs_f32()).min(self.get_max_size())
-    }
-
-    /// A full window fits a link's queue, and an idle signer's limits.
-    fn get_max_size(&self) -> f32 {
-        match self.protocol {
-            Protocol::Frost => 512.0,
-            Protocol::Ecdsa => 192.0,
-        }
+        let transit_size = TRANSIT_RATE * self.round_trip.as_secs_f32();
+        // The cheap method has the highest rates, at which a long queue delays the most other keys.
+        let max_cost = self.protocol.get_threshold_method().get_cost() as f32;
+        let full_target_size = FULL_TARGET_SIZE * (self.cost / max_cost).sqrt();
+        let network_time = (self.get_session_time() - self.session_delay).as_secs_f32();
+        let size = self.means.map_or(initial_size + 3.0 * transit_size, |(delay, work)| {
+            let headroom = self.target.as_secs_f32() / delay.max(f32::EPSILON);
+            let size = headroom * work / self.cost;
+            (size * full_target_size).sqrt().clamp(size, MAX_TARGET_FACTOR * size)
+                + transit_size
+                    .min(work / self.cost * network_time / (network_time + delay + f32::EPSILON))
+        });
+        self.size = size.clamp(min_size, max_size);
     }
 }
 
@@ -191,19 +167,25 @@ impl Window {
 mod tests {
     use super::*;
 
-    /// S6: each session in progress delays the others by `cost_ms`.
+    /// Returns the size at which a full window settles, given the delay for a number of used slots.
+    fn find_stable_size(get_delay_ms: impl Fn(u64) -> u64) -> usize {
+        let mut window = Window::new(Protocol::Ecdsa, Duration::from_millis(300), Duration::ZERO);
+        for _ in 0..200 {
+            window.used_slot_count = window.size.round() as usize;
+            let delay = Duration::from_millis(get_delay_ms(window.used_slot_count as u64));
+            window.record_delay(delay, [0, usize::MAX], false);
+        }
+        window.used_slot_count
+    }
+
+    /// S6
     #[test]
-    fn converges_to_the_size_that_meets_the_target() {
-        for (cost_ms, expected_sizes) in
-            [(0, 192..=192), (1, 49..=51), (2, 24..=26), (100, 16..=16)]
-        {
-            let mut window = Window::new(Protocol::Ecdsa);
-            for _ in 0..1000 {
-                window.used_slot_count = window.get_size().ceil() as usize;
-                let delay = Duration::from_millis(cost_ms * window.used_slot_count as u64);
-                window.record_delay(delay, Duration::from_millis(50), 1);
-            }
-            assert!(expected_sizes.contains(&window.used_slot_count), "{cost_ms} ms");
+    fn converges_for_queueing_and_for_a_constant_delay() {
+        for (slot_time_ms, expected) in [(0, 192), (1, 75), (3, 37), (100, 6), (1200, 1)] {
+            assert_eq!(find_stable_size(|slot_count| slot_count * slot_time_ms), expected);
+        }
+        for (delay_ms, expected) in [(40, 192), (150, 28)] {
+            assert_eq!(find_stable_size(|_| delay_ms), expected);
         }
     }
 }

@@ -33,11 +33,11 @@ impl Method {
         (self == Self::Frost) != (scheme == Scheme::EcdsaSecp256k1)
     }
 
-    /// Returns the holders that sign, the coordinator included.
-    pub(crate) fn get_signer_count(self) -> usize {
+    /// Returns the work of each signer, relative to the cheapest method of its scheme.
+    pub(crate) const fn get_cost(self) -> u32 {
         match self {
-            Self::Frost | Self::EcdsaThree => keymend_crypto::THRESHOLD,
-            Self::EcdsaFive => keymend_crypto::HOLDER_COUNT,
+            Self::Frost | Self::EcdsaFive => 1,
+            Self::EcdsaThree => 4,
         }
     }
 

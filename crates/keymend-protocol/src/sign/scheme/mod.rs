@@ -108,7 +108,9 @@ impl Schemes {
             }
             SignMessage::Vole(message) => self.accept_vole_message(context, sender, message),
             // The planner handles these.
-            SignMessage::Refusal { .. } | SignMessage::Probe | SignMessage::ProbeAck { .. } => {}
+            SignMessage::Refusal { .. }
+            | SignMessage::Probe { .. }
+            | SignMessage::ProbeAck { .. } => {}
         }
     }
 

@@ -82,23 +82,6 @@ impl Schemes {
         &mut self.get_or_insert_peer(peer_id).process.voles
     }
 
-    /// Returns whether more sessions await an overdue VOLE with one of `peer_ids` than a single
-    /// lost refill would leave waiting.
-    pub(in crate::sign) fn has_refill_backlog(
-        &self,
-        context: &Context,
-        peer_ids: &[NodeId],
-    ) -> bool {
-        let now = context.get_now();
-        peer_ids.iter().any(|peer_id| {
-            let waiters = self.peers.get(peer_id).map(|peer| &peer.process.voles.waiters);
-            waiters.is_some_and(|waiters| {
-                waiters.len() > MAX_BATCH_SIZE
-                    && now - waiters[0].0 > 2 * context.peer_health[peer_id].get_timeout(now)
-            })
-        })
-    }
-
     /// Notes ECDSA attempts of any protocol. A failure could move them to any pair of the holders.
     pub(super) fn record_ecdsa_demand(
         &mut self,

@@ -293,33 +293,28 @@ fn replays_do_not_keep_the_request_out_of_the_log_of_a_fallback() {
     assert_eq!(summaries.collect::<Vec<_>>(), [(5, false), (3, true)]);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The corrupt holder sends its point only to the coordinator, and only with its fragment.
-    #[test]
-    #[should_panic(expected = "known issue: the fallback is late")]
-    fn holder_that_answers_only_the_coordinator_makes_no_request_late() {
-        let mut fixture = create_fixture_with(ClusterOptions {
-            node_count: 6,
-            link_delay: REGION_DELAY,
-            ..build_options()
-        });
-        let (corrupt, mut points) = (fixture.peers[0], std::collections::BTreeMap::new());
-        fixture.intercept_five_holder_messages(move |sender, _, message| {
-            match message {
-                FiveHolderMessage::Point { session_id, nonce } if sender == corrupt => {
-                    points.insert(session_id.attempt_id, nonce.clone());
-                    return false;
-                }
-                FiveHolderMessage::Fragment { attempt_id, nonce, .. } if sender == corrupt => {
-                    *nonce = points.remove(attempt_id)
-                }
-                _ => {}
+/// The corrupt holder sends its point only to the coordinator, and only with its fragment.
+#[test]
+fn holder_that_answers_only_the_coordinator_makes_no_request_late() {
+    let mut fixture = create_fixture_with(ClusterOptions {
+        node_count: 6,
+        link_delay: REGION_DELAY,
+        ..build_options()
+    });
+    let (corrupt, mut points) = (fixture.peers[0], std::collections::BTreeMap::new());
+    fixture.intercept_five_holder_messages(move |sender, _, message| {
+        match message {
+            FiveHolderMessage::Point { session_id, nonce } if sender == corrupt => {
+                points.insert(session_id.attempt_id, nonce.clone());
+                return false;
             }
-            true
-        });
-        let latency = fixture.sign_at_intervals(200);
-        assert!(latency <= DEADLINE, "known issue: the fallback is late: {latency:?}");
-    }
+            FiveHolderMessage::Fragment { attempt_id, nonce, .. } if sender == corrupt => {
+                *nonce = points.remove(attempt_id)
+            }
+            _ => {}
+        }
+        true
+    });
+    let latency = fixture.sign_at_intervals(200);
+    assert!(latency <= DEADLINE, "the fallback is late: {latency:?}");
 }

@@ -1,0 +1,322 @@
+//! The queues and windows of one protocol (S6).
+//!
+//! A request needs slots in two windows. The node's window protects this node's CPU. The window of its
+//! *group*, the keys with the same holders, protects their signers and links. Slow, silent or unlinked
+//! signers therefore fill only the windows and queues of their own groups.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::Protocol;
+use super::queue::{FairQueue, QueueUsage, QueuedRequest, count_slots};
+use super::window::Window;
+use crate::cluster::Holders;
+use crate::invariant::{InvariantResult, require_at_most, require_equal};
+use crate::key::KeyRecord;
+use crate::sign::interface::SIGNING_TIMEOUT;
+use crate::{DropCause, Instant, Limits};
+
+/// A call that has had no turn for this long is refused.
+const MAX_QUEUE_WAIT: Duration = Duration::from_secs(1);
+pub(super) const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct GroupId {
+    pub(super) protocol: Protocol,
+    /// In ascending order.
+    pub(super) holders: Holders,
+}
+
+impl From<&KeyRecord> for GroupId {
+    fn from(record: &KeyRecord) -> Self {
+        let mut holders = record.holders;
+        holders.sort_unstable();
+        Self { protocol: record.descriptor.scheme.into(), holders }
+    }
+}
+
+/// The share of both windows that a request in progress has.
+pub(super) struct Slot {
+    pub(super) group_id: GroupId,
+    count: usize,
+    is_batch: bool,
+    /// What [`Window::acquire_slots`] returned for the node's window and for the group's.
+    used_counts: [[usize; 2]; 2],
+    /// Whether the request still counts in the node's window.
+    pub(super) is_active: bool,
+    has_fallback: bool,
+}
+
+struct AdmissionQueue {
+    queue: FairQueue,
+    window: Window,
+    /// Whether the queue is in [`AdmissionController::schedule`].
+    is_scheduled: bool,
+    used_at: Instant,
+    /// When a queued request last found fewer than 3 holders that answer.
+    lacked_quorum_at: Option<Instant>,
+}
+
+impl AdmissionQueue {
+    fn new(window: Window) -> Self {
+        let (queue, used_at) = Default::default();
+        Self { queue, window, is_scheduled: false, used_at, lacked_quorum_at: None }
+    }
+
+    fn is_open(&self) -> bool {
+        self.queue.is_empty() && self.window.has_free_slot()
+    }
+
+    /// Returns true once for a queue with requests, until it is next served.
+    fn acquire_turn(&mut self) -> bool {
+        !self.queue.is_empty() && !std::mem::replace(&mut self.is_scheduled, true)
+    }
+}
+
+pub(super) struct AdmissionController {
+    protocol: Protocol,
+    latency_target: Duration,
+    node: AdmissionQueue,
+    groups: BTreeMap<Holders, Box<AdmissionQueue>>,
+    /// The groups whose queues may have requests.
+    backlogged_groups: BTreeSet<Holders>,
+    /// The queues that can be served, in round-robin order. `None` is the node's.
+    schedule: VecDeque<Option<Holders>>,
+    usage: QueueUsage,
+    /// The slots of the requests in progress that do not count in the node's window.
+    inactive_slot_count: usize,
+}
+
+impl AdmissionController {
+    pub(super) fn new(protocol: Protocol, latency_target: Duration) -> Self {
+        Self {
+            protocol,
+            latency_target,
+            node: AdmissionQueue::new(Window::new(protocol, latency_target, Duration::ZERO)),
+            groups: BTreeMap::new(),
+            backlogged_groups: BTreeSet::new(),
+            schedule: VecDeque::new(),
+            usage: QueueUsage::default(),
+            inactive_slot_count: 0,
+        }
+    }
+
+    pub(super) fn count_queued_slots(&self) -> usize {
+        self.usage.slot_count
+    }
+
+    pub(super) fn get_window(&mut self, slot: &Slot) -> &mut Window {
+        &mut self.get_queue(Some(slot.group_id.holders)).window
+    }
+
+    /// Returns the queue in which `queued` has to wait: `Some(None)` is the node's.
+    pub(super) fn find_wait(&mut self, queued: &QueuedRequest) -> Option<Option<Holders>> {
+        let queue_ids = [None, Some(queued.group_id.holders)];
+        queue_ids.into_iter().find(|queue_id| !self.get_queue(*queue_id).is_open())
+    }
+
+    /// Queues a request, or returns it with the cause and the predicted wait.
+    pub(super) fn push_request(
+        &mut self,
+        limits: &Limits,
+        now: Instant,
+        queue_id: Option<Holders>,
+        queued: QueuedRequest,
+    ) -> Option<(QueuedRequest, DropCause, Duration)> {
+        let has_room = self.usage.has_room(limits, &queued);
+        let AdmissionQueue { queue, window, .. } = self.get_queue(queue_id);
+        let wait = window.predict_wait(queue.count_calls_ahead(&queued) + 1);
+        let cause = if queued.requester.call.hint.is_speculative {
+            DropCause::Speculative
+        } else if now + wait + window.get_session_time() >= queued.requester.call.get_deadline() {
+            DropCause::Deadline
+        } else if !has_room {
+            DropCause::QueueFull
+        } else {
+            self.usage.add_request(&queued);
+            self.append_request(now, queue_id, queued);
+            return None;
+        };
+        Some((queued, cause, wait))
+    }
+
+    /// Removes the next request that has room in both windows.
+    pub(super) fn pop_request(&mut self, now: Instant) -> Option<QueuedRequest> {
+        while !self.schedule.is_empty() && self.node.window.has_free_slot() {
+            let (queue_id, target) = (self.schedule.pop_front()?, self.latency_target);
+            let AdmissionQueue { queue, window, is_scheduled, .. } = self.get_queue(queue_id);
+            *is_scheduled = false;
+            // Half of the time that a session leaves is for the queue, and half for a hedge.
+            let max_fresh_age = (target.saturating_sub(window.get_session_time()) / 2)
+                .clamp(target / 10, target / 3);
+            let queued = window.has_free_slot().then(|| queue.pop_request(now, max_fresh_age));
+            let Some(queued) = queued.flatten() else { continue };
+            self.schedule_queue(queue_id);
+            let group_id = Some(queued.group_id.holders);
+            if queue_id == group_id || self.get_queue(group_id).is_open() {
+                self.usage.remove_request(&queued);
+                return Some(queued);
+            }
+            self.append_request(now, group_id, queued);
+        }
+        None
+    }
+
+    /// Removes the calls that have waited too long, or have no time left for a session. Returns each
+    /// with its cause, or `None` if `has_quorum` does not hold for its group, given a silence that load explains.
+    pub(super) fn remove_expired_requests(
+        &mut self,
+        now: Instant,
+        has_quorum: impl Fn(&Holders, Duration) -> bool,
+    ) -> Vec<(QueuedRequest, Option<DropCause>)> {
+        let mut expired = Vec::new();
+        let group_ids = std::mem::take(&mut self.backlogged_groups).into_iter().map(Some);
+        for queue_id in group_ids.chain([None]) {
+            let AdmissionQueue { queue, window, lacked_quorum_at, .. } = self.get_queue(queue_id);
+            // Saturated signers are silent for as long as their sessions take.
+            let session_time = 2 * window.get_session_time();
+            let has_quorum = queue_id.is_none_or(|holders| has_quorum(&holders, session_time));
+            if !has_quorum {
+                *lacked_quorum_at = Some(now);
+            }
+            // A wait for silent holders is no overload, and neither is that of a batch behind its own
+            // stalled items. Both may last almost as long as a session.
+            let is_silent = lacked_quorum_at.is_some_and(|time| now - time < MAX_QUEUE_WAIT);
+            let get_max_wait = |queued: &QueuedRequest| match is_silent
+                || queued.requester.call.is_batch(&queued.request)
+            {
+                true => SIGNING_TIMEOUT - 2 * EXPIRY_INTERVAL,
+                false => MAX_QUEUE_WAIT,
+            };
+            let is_late = |queued: &QueuedRequest| {
+                now + window.get_session_time() >= queued.requester.call.get_deadline()
+            };
+            for queued in queue.remove_requests(now, |queued, wait| {
+                wait >= get_max_wait(queued) || is_late(queued)
+            }) {
+                let cause =
+                    if is_late(&queued) { DropCause::Deadline } else { DropCause::QueueTimeout };
+                expired.push((queued, has_quorum.then_some(cause)));
+            }
+            if !queue.is_empty() {
+                self.backlogged_groups.extend(queue_id);
+            }
+        }
+        expired.iter().for_each(|(queued, _)| self.usage.remove_request(queued));
+        expired
+    }
+
+    pub(super) fn acquire_slot(&mut self, now: Instant, queued: &QueuedRequest) -> Slot {
+        let (group_id, count) = (queued.group_id, count_slots(&queued.request));
+        let used_counts = [None, Some(group_id.holders)].map(|queue_id| {
+            let AdmissionQueue { window, used_at, .. } = self.get_queue(queue_id);
+            *used_at = now;
+            window.acquire_slots(count)
+        });
+        let is_batch = queued.requester.call.is_batch(&queued.request);
+        Slot { group_id, count, is_batch, used_counts, is_active: true, has_fallback: false }
+    }
+
+    /// Takes a request that only waits for its signers out of the node's window. The payloads of such
+    /// requests have a limit.
+    pub(super) fn deactivate_slot(&mut self, limits: &Limits, slot: &mut Slot) {
+        if slot.is_active && self.inactive_slot_count < limits.coordinated_signatures / 2 {
+            slot.is_active = false;
+            self.node.window.used_slot_count -= slot.count;
+            self.inactive_slot_count += slot.count;
+        }
+    }
+
+    /// Returns whether the request may hedge five holders with three.
+    pub(super) fn acquire_fallback(&mut self, slot: &mut Slot) -> bool {
+        let window = self.get_window(slot);
+        if !slot.has_fallback && window.has_free_fallback() {
+            (slot.has_fallback, window.fallback_count) = (true, window.fallback_count + 1);
+        }
+        slot.has_fallback
+    }
+
+    pub(super) fn release_slot(&mut self, slot: Slot) {
+        self.get_window(&slot).fallback_count -= usize::from(slot.has_fallback);
+        match slot.is_active {
+            true => self.node.window.used_slot_count -= slot.count,
+            false => self.inactive_slot_count -= slot.count,
+        }
+        self.get_window(&slot).used_slot_count -= slot.count;
+        self.schedule_queue(Some(slot.group_id.holders));
+    }
+
+    /// Adapts the node's window to the time that one job of a request took, with its wait.
+    pub(super) fn record_job_delay(&mut self, slot: &Slot, job_delay: Duration) {
+        let delay = job_delay * self.protocol.get_threshold_method().get_delay_count();
+        self.node.window.record_delay(delay, slot.used_counts[0], slot.is_batch);
+        self.node.window.record_success(delay);
+    }
+
+    /// Adapts the group's window to a session that exceeded its round trips by `delay`.
+    pub(super) fn record_session_delay(&mut self, slot: &Slot, delay: Duration) {
+        self.get_window(slot).record_delay(delay, slot.used_counts[1], slot.is_batch);
+    }
+
+    /// Takes the median `round_trip` of the cell peers, and forgets the groups that are not in use.
+    pub(super) fn handle_tick(&mut self, now: Instant, round_trip: Duration) {
+        self.node.window.set_round_trip(round_trip);
+        self.groups.retain(|_, group| {
+            group.window.used_slot_count > 0
+                || !group.queue.is_empty()
+                || now - group.used_at < 2 * SIGNING_TIMEOUT
+        });
+    }
+
+    /// A request whose signature a job is verifying has its slots already, and is not in `slots`.
+    pub(super) fn check_invariants<'a>(
+        &self,
+        slots: impl Iterator<Item = &'a Slot> + Clone,
+        has_jobs: bool,
+    ) -> InvariantResult {
+        let slots = slots.filter(|slot| slot.group_id.protocol == self.protocol);
+        let sum_slots = |is_counted: &dyn Fn(&Slot) -> bool| -> usize {
+            slots.clone().filter(|slot| is_counted(slot)).map(|slot| slot.count).sum()
+        };
+        let require_count = if has_jobs { require_at_most } else { require_equal };
+        let used_count = self.node.window.used_slot_count;
+        require_count("the active slot count", sum_slots(&|slot| slot.is_active), used_count)?;
+        let inactive_count = sum_slots(&|slot| !slot.is_active);
+        require_equal("inactive_slot_count", self.inactive_slot_count, inactive_count)?;
+        let mut usage = QueueUsage::default();
+        self.node.queue.list_requests().for_each(|queued| usage.add_request(queued));
+        for (holders, group) in &self.groups {
+            let slot_count = sum_slots(&|slot| slot.group_id.holders == *holders);
+            require_count("a group's slot count", slot_count, group.window.used_slot_count)?;
+            let is_served = group.is_scheduled || group.window.used_slot_count > 0;
+            let is_tracked = is_served && self.backlogged_groups.contains(holders);
+            require_equal("a group's liveness", group.queue.is_empty() || is_tracked, true)?;
+            group.queue.list_requests().for_each(|queued| usage.add_request(queued));
+        }
+        require_equal("the usage of the queues", &self.usage, &usage)
+    }
+
+    fn get_queue(&mut self, queue_id: Option<Holders>) -> &mut AdmissionQueue {
+        let Some(holders) = queue_id else { return &mut self.node };
+        self.groups.entry(holders).or_insert_with(|| {
+            let round_trip = self.node.window.get_round_trip();
+            Box::new(AdmissionQueue::new(Window::new(
+                self.protocol,
+                self.latency_target,
+                round_trip,
+            )))
+        })
+    }
+
+    fn append_request(&mut self, now: Instant, queue_id: Option<Holders>, queued: QueuedRequest) {
+        self.get_queue(queue_id).queue.push_request(now, queued);
+        self.backlogged_groups.extend(queue_id);
+        self.schedule_queue(queue_id);
+    }
+
+    fn schedule_queue(&mut self, queue_id: Option<Holders>) {
+        if self.get_queue(queue_id).acquire_turn() {
+            self.schedule.push_back(queue_id);
+        }
+    }
+}
