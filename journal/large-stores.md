@@ -45,7 +45,7 @@ One run before the changes below, without a load or a zone delay. The replacemen
 The helpers' profile was led by recounts of their keys' holders, and by work per missing key on their event loops. Why the first 50 s were so slow is not established.
 By the earlier 22 to 28 µs per share, the bound on 4 cores is 6 to 7 s.
 
-These changes follow from that profile and from reading. **Their gains are not measured**, and `scenarios/large/million-shares.toml` has not been run.
+These changes follow from that profile and from reading. **Their gains are not measured.**
 
 | Fault | Change |
 |---|---|
@@ -53,5 +53,13 @@ These changes follow from that profile and from reading. **Their gains are not m
 | The replacement examined all confirmed ranges in one step, and doubled its list of repaired keys | Slices, and chunks of 4,096 keys |
 | A range occupied the window until its slowest helper had answered, so a helper above the delay target stopped the window's growth | Each helper occupies its own part. 64 ranges can be open, and none starts while 16 have all answers |
 | Background jobs had half of the cores | They have up to 8 threads |
+
+**`scenarios/large/million-shares.toml` fails with them.** One run on 24 shared cores was stopped during its checks, so these figures come from the nodes' logs:
+
+- The restarted node served after about 4.4 s, and finished its recovery after about 13.5 s.
+- The rebuild in the flapping zone had not finished after 26 s. The later destructions therefore overlapped it, requests failed for lack of 3 shares, and no rebuild finished.
+- The three largest peak RSS values were 1.77 to 1.81 GB.
+
+The untested guess: a cut of more than 800 ms ends the pass over ranges for good (`can_gain_helpers`), and leaves the remaining keys to single repairs. The earlier code was not run in this scenario.
 
 Still open: each change of a holder's state recounts all keys, the inventories have 256 buckets, and the entries are not compact ([share-memory.md](share-memory.md)).
