@@ -84,9 +84,10 @@ impl BacklogCounts {
 
     /// Returns whether the node must refuse to sign.
     pub fn is_full(&self) -> bool {
-        let counts = [Backlog::General, Backlog::Authorization]
-            .map(|backlog| self.queued_counts[backlog as usize].load(Relaxed));
-        counts.iter().any(|count| *count >= FULL_EVENT_COUNT)
+        let get_count = |backlog: Backlog| self.queued_counts[backlog as usize].load(Relaxed);
+        // Open and aborted requests have only an authorization, and must not stop signing earlier.
+        get_count(Backlog::General) >= FULL_EVENT_COUNT
+            || get_count(Backlog::Authorization) >= MAX_EVENT_COUNT
     }
 
     /// Counts the queued and the dropped events.
@@ -101,6 +102,17 @@ mod tests {
     use keymend_protocol::{KeyId, NodeId, RecordDigest};
 
     use super::*;
+
+    /// D3
+    #[test]
+    fn open_requests_stop_signing_only_at_their_own_bound() {
+        let counts = BacklogCounts::default();
+        let authorization_count = &counts.queued_counts[Backlog::Authorization as usize];
+        authorization_count.store(FULL_EVENT_COUNT + 128, Relaxed);
+        assert!(!counts.is_full());
+        authorization_count.store(MAX_EVENT_COUNT, Relaxed);
+        assert!(counts.is_full());
+    }
 
     /// R10
     #[test]
