@@ -77,7 +77,7 @@ Seven are new: the selection by response time, probes of avoided nodes, the hedg
 
 ## Open
 
-- The forwarder still decides with `plan_attempts`. A version on `delegation.rs` passed the routing and forwarding tests, but needs the new planner's probes.
+- The forwarder still decides with `plan_attempts`. A version on `delegation.rs` is commit 86ca4a0f, which the next commit reverts: it has passed only the routing and forwarding tests.
 - With 24 ms between zones and the draft planner, the lossy zone has 2 to 7 late calls per seed in virtual time. The tests cover only 2 and 8 ms.
 - A zone that reaches the client but not its peers is found only after 150 ms. Its coordinators know earlier, and should refuse.
 - The three known issues of slow uplinks remain. A probe waits behind the uploads, so the predictor cannot tell a full uplink from a slow node.
