@@ -27,3 +27,5 @@ With 100 creations/s, the nodes of 35302c95 had a median of 7 to 8 ms and a rebu
 The suspect is the catalog's file. Key IDs are random, so each new row changes another page of the B-tree, and all 48 nodes sync those pages every second on the disk whose
 audit syncs the signatures wait for. Two runs would test that: with the catalog on tmpfs, and with an append log in front of the tree. The mechanisms were not timed one by one,
 and `brief-operator-changes` was not run.
+
+[The catalog's files](catalog-files.md) have the diagnosis and their replacement. Afterwards, and with the other changes up to b71591ed, `brief` had a p99 of 6 to 7 ms, and `brief-creations` a median of 3.0 to 3.3 ms.

@@ -76,3 +76,14 @@ Both variants of the `schnorr` benchmark ran at the same time on one core, 3 tim
 48 idle nodes used 6.5 ms of CPU per second each, or 138 µs per heartbeat. Sends, receives and wake-ups are 43% of that, the frames 25%, and the tick's own work 10%.
 The cost is one packet and one wake-up per link and second, and failure detection needs those packets. Ticks that are aligned within a cell would let the 47 heartbeats share a few wake-ups,
 but would also make all nodes of one machine busy at once. A longer sleep of an idle loop would delay its first request. Neither was tried, so **the idle cost is unchanged**.
+
+## Result
+
+[Against 35302c95](../docs/performance.md#scenarios), with the audit log's ring and the 20 messages, `brief` took 2,487, 2,489 and 2,506 µs instead of 3,644, 3,720 and 3,735, without IFMA.
+Its maxima were 21, 17 and 59 ms; the cause of the last was not examined. These got worse:
+
+| | 35302c95 | b71591ed |
+|---|---|---|
+| Peak resident size, with the shared code, MB | 60 | 81 to 82 |
+| The replacement is ready, s | 4.2 to 4.4 | 5.4 to 5.6 |
+| Creating 60,000 keys, s | 21.3 to 21.7 | 20.9 to 23.3 |

@@ -47,3 +47,19 @@ Wrong guesses about the last row: other values of `FULL_TARGET_SIZE` (52, 56, 60
 Its price is that a route which really becomes longer keeps a busy key's window small. A round trip that is measured with a drained window, as in BBR, would separate the two.
 
 `FULL_TARGET_SIZE` is tuned to two tests, with little room: 48 refused requests on idle nodes with slow jobs, and 52 to 64 made another key late until five holders got half of the value.
+
+## The slow zone on real processes
+
+`scenarios/gray-failures/zone-delay.toml` ran alternately on a 32-core EPYC without IFMA, whose host was contended. 438d6560 has the earlier routing and planner.
+The runs differ in all changes between the two commits, and in their steal time.
+
+| Commit | p50 / p99 / maximum, ms | Over 300 ms | Failed | Steal, s |
+|---|---|---|---|---|
+| 438d6560 | 193 / 5,332 / 7,748 | 34,183 | 1,832 | 199 |
+| a29cdb31 | No result: it exceeded the run's limit of 80 s, while the virtual cores waited 980 s for the host | | | |
+| 438d6560 | 76 / 3,560 / 8,542 | 18,482 | 282 | 150 |
+| a29cdb31 | 6 / 39 / 159 | 0 | 0 | 4 |
+| 438d6560 | 96 / 5,142 / 9,327 | 22,710 | 712 | 139 |
+| a29cdb31 | 9 / 86 / 391 | 19, from 0.3 s after the onset | 0 | 57 |
+
+The target of 3 runs without a late request is not met. The other zone faults were not run on this commit.
