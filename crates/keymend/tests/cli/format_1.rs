@@ -1,8 +1,9 @@
 //! Every release must run the clusters that earlier releases wrote to `tests/fixtures`.
 
-use std::fs;
 use std::process::{Child, Command, Stdio};
+use std::{fs, io};
 
+use keymend_store::audit::{AuditFile, list_log_files};
 use serde_json::Value;
 
 use crate::support::{APPROVAL, Workspace, select_loopback_prefix, wait_until};
@@ -12,13 +13,14 @@ const FIXTURES: [&str; 2] = ["format-1", "format-1-04cd142"];
 const NODE_IDS: [u32; 5] = [1, 2, 3, 4, 5];
 const KEY_COUNT: usize = 9;
 /// The fixtures of 0.2.0-alpha.1, 0.2.0-alpha.2 and later commits, with their directory format and key count.
-const LATER_FIXTURES: [(&str, u8, usize); 6] = [
+const LATER_FIXTURES: [(&str, u8, usize); 7] = [
     ("format-2", 2, 9),
     ("format-3", 3, 11),
     ("format-3-e7c2d36", 3, 11),
     ("format-3-6b1cbcc", 3, 11),
     ("format-3-35302c95", 3, 11),
     ("format-4-42ad64d7", 4, 11),
+    ("format-5-00e46ed1", 5, 11),
 ];
 
 /// Kills the node when dropped.
@@ -205,6 +207,23 @@ fn nodes_load_later_directory_formats() {
         let _nodes = check_loading(&workspace, key_count, evidence);
         assert_eq!(workspace.run_json("key refresh --all")["refreshed"], key_count);
     }
+}
+
+/// The fixture's nodes were killed while only their rings had the last request.
+#[test]
+fn start_replays_the_audit_ring_of_format_5() {
+    let (workspace, request_id) = (copy_fixture("format-5-00e46ed1"), "c".repeat(32));
+    let directories = workspace.read_file("expected-replays.txt");
+    let has_request = |file: &AuditFile| {
+        io::read_to_string(file.open_reader().unwrap()).unwrap().contains(&request_id)
+    };
+    let is_logged = |directory: &&str| {
+        list_log_files(&workspace.get_path(directory)).unwrap().iter().any(has_request)
+    };
+    let count_logs = || directories.lines().filter(is_logged).count();
+    assert!(!directories.is_empty() && count_logs() == 0);
+    drop(start_nodes(&workspace));
+    assert_eq!(count_logs(), directories.lines().count());
 }
 
 #[test]
