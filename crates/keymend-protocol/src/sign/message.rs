@@ -79,7 +79,10 @@ impl SignMessage {
         match self {
             Self::FrostShare { attempt_id, .. }
             | Self::Refusal { attempt_id, .. }
-            | Self::FiveHolder(FiveHolderMessage::Abort { attempt_id }) => Some(*attempt_id),
+            | Self::FiveHolder(
+                FiveHolderMessage::Abort { attempt_id }
+                | FiveHolderMessage::Fragment { attempt_id, nonce: Some(_), .. },
+            ) => Some(*attempt_id),
             Self::EcdsaRound1 { session_id, .. }
             | Self::FiveHolder(FiveHolderMessage::Point { session_id, .. }) => {
                 (session_id.coordinator == coordinator).then_some(session_id.attempt_id)

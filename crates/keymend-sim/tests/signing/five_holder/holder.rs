@@ -277,3 +277,18 @@ fn coordinator_gets_the_deferred_points_during_a_slow_sync() {
     let responders = fixture.take_five_holder_messages().into_iter();
     assert_eq!(responders.filter(|(_, recipient, _)| *recipient == fixture.coordinator).count(), 4);
 }
+
+/// S5: a fragment that carries the point answers the proposal, so its sender is not silent afterwards.
+#[test]
+fn request_after_an_idle_period_probes_no_holder() {
+    let mut fixture = create_fixture();
+    for _ in 0..3 {
+        fixture.sign_payload();
+        fixture.cluster.run_for(Duration::from_millis(200));
+        fixture.take_messages();
+        fixture.sign_payload();
+        let messages = fixture.take_messages().into_iter();
+        let probes = messages.filter(|(.., message)| matches!(message, SignMessage::Probe { .. }));
+        assert_eq!(probes.count(), 0);
+    }
+}
