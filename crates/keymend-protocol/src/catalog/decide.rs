@@ -107,8 +107,8 @@ pub(super) struct PageReport {
 pub(crate) struct PageDecision {
     /// The rows that an honest node has, and that are above the node's own.
     pub(super) accepted: Vec<Row>,
-    /// The keys with a still higher row, which no majority lacks.
-    pub(super) undetermined: Vec<KeyId>,
+    /// The keys with a still higher row, which no majority lacks, each with a node that reports it.
+    pub(super) undetermined: BTreeMap<KeyId, NodeId>,
 }
 
 /// Decides each key of a page. `reports` has a majority and `own_id`, and names no node twice.
@@ -132,8 +132,10 @@ pub(super) fn decide_page(voters: &Voters, own_id: NodeId, reports: &[PageReport
         let is_ahead = |node_id: &NodeId| higher.clone().any(|(_, ids)| ids.contains(node_id));
         let lacks_higher_row = |node_id: &NodeId| answered.contains(node_id) && !is_ahead(node_id);
         decision.accepted.extend(accepted.map(|(row, _)| *row));
-        if higher.clone().next().is_some() && !voters.has_majority(lacks_higher_row) {
-            decision.undetermined.push(key_id);
+        if let Some(reporter) = higher.clone().find_map(|(_, reporters)| reporters.first())
+            && !voters.has_majority(lacks_higher_row)
+        {
+            decision.undetermined.insert(key_id, *reporter);
         }
     }
     decision
@@ -183,12 +185,14 @@ mod tests {
             let reports: Vec<_> = parse_answers(answers)
                 .map(|(id, row)| PageReport { node_ids: vec![id], rows: Vec::from_iter(row) })
                 .collect();
-            let expected = PageDecision {
-                accepted: Vec::from_iter(accepted_number.map(|number| create_row(0, number))),
-                undetermined: Vec::from_iter(is_undetermined.then(|| create_row(0, 1).key_id)),
-            };
+            let expected = (
+                Vec::from_iter(accepted_number.map(|number| create_row(0, number))),
+                Vec::from_iter(is_undetermined.then(|| create_row(0, 1).key_id)),
+            );
             let voters = create_voters(answers.len() as u32);
-            assert_eq!(decide_page(&voters, NodeId(0), &reports), expected, "answers {answers}");
+            let PageDecision { accepted, undetermined } = decide_page(&voters, NodeId(0), &reports);
+            let decision = (accepted, Vec::from_iter(undetermined.into_keys()));
+            assert_eq!(decision, expected, "answers {answers}");
         }
     }
 

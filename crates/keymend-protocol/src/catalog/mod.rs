@@ -418,7 +418,7 @@ impl Catalog {
                 self.schedule_advance(context, delay)
             }
             Some(StepOutcome::Fetched) => self.schedule_advance(context, Duration::ZERO),
-            Some(StepOutcome::Finished(page)) => self.finish_page(context, page, Vec::new()),
+            Some(StepOutcome::Finished(page)) => self.finish_page(context, page, BTreeMap::new()),
             Some(StepOutcome::Voted(page, voters, reports)) => {
                 let (job_id, own_id) = (self.create_id(context), context.id);
                 let keys = OwnKeys::take_snapshot(context);
@@ -428,18 +428,23 @@ impl Catalog {
                     // The decision holds for this process even if the disk is full.
                     let stored_count = table.raise_rows(decision.accepted.clone()).unwrap_or(0);
                     decision.accepted.retain(|row| keys.may_lack_version(row));
-                    decision.undetermined.retain(|key_id| keys.is_placed_here(key_id));
+                    decision.undetermined.retain(|key_id, _| keys.is_placed_here(key_id));
                     CatalogResult::Decided(job_id, page, decision, stored_count)
                 });
             }
         }
     }
 
-    /// Notes that every key of `page` is decided, except those in the sorted list `undetermined`.
-    fn finish_page(&mut self, context: &mut Context, page: Page, undetermined: Vec<KeyId>) {
+    /// Notes that every key of `page` is decided, except those in `undetermined`.
+    fn finish_page(
+        &mut self,
+        context: &mut Context,
+        page: Page,
+        undetermined: BTreeMap<KeyId, NodeId>,
+    ) {
         let known: &mut BTreeSet<_> = &mut context.catalog.undetermined;
         for child in page.list_children() {
-            let is_decided = |key_id: &KeyId| undetermined.binary_search(key_id).is_err();
+            let is_decided = |key_id: &KeyId| !undetermined.contains_key(key_id);
             known.extract_if(child.get_key_range(), is_decided).for_each(drop);
         }
         // A later doubt cannot concern this process, which takes part in each dealing of its keys.
@@ -448,7 +453,13 @@ impl Catalog {
                 self.pass = None;
                 return self.schedule_advance(context, PASS_INTERVAL);
             }
-            known.extend(undetermined);
+            known.extend(undetermined.keys());
+        }
+        // The rows may never decide a key that has left the cell, but its holders' certificate does.
+        for (key_id, sender) in undetermined {
+            if context.catalog.undetermined.contains(&key_id) {
+                context.emit_event(Event::KeySuspected { sender, key_id });
+            }
         }
         if self.pass.as_ref().is_some_and(Pass::is_finished) {
             return self.finish_pass(context);

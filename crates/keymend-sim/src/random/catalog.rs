@@ -105,6 +105,9 @@ impl Simulation {
             if self.cluster.get_time() > deadline {
                 return Err(violation);
             }
+            if self.commits.is_active {
+                self.force_replacements();
+            }
             self.cluster.run_for(Duration::from_millis(500));
         }
         self.check_keys_remembered(&keys)

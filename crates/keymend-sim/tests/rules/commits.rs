@@ -448,6 +448,31 @@ fn replacement_recovers_its_shares_without_a_quorum() {
     }
 }
 
+/// T12: with one corrupt peer, retired operator keys could sign the same history.
+#[test]
+fn backup_from_before_the_uncommitted_replacements_of_its_peers_needs_its_cluster_file() {
+    let (mut cluster, key) = start_nodes(6);
+    let (restored, replaced) = (key.record.holders[0], &key.record.holders[1..]);
+    let backup = cluster.snapshot_disk(restored);
+    let mut approvals = Vec::new();
+    for &node_id in replaced {
+        cluster.destroy_node(node_id);
+        cluster.start_blank_node(node_id);
+        approvals.push(cluster.sign_records(vec![cluster.propose_approval(node_id)]));
+        submit_to_all(&mut cluster, approvals.last().unwrap());
+        cluster.run_for(5 * SECOND);
+    }
+    cluster.commit_changes(vec![approve_enrollment(&cluster, 1)]).unwrap();
+    cluster.restore_disk(restored, &backup);
+    cluster.run_for(20 * SECOND);
+    let status = cluster.get_node(restored).get_status();
+    assert!(!status.is_ready && !status.recovery.is_complete, "{status:?}");
+    assert!(approvals.iter().all(|change| !list_nodes_with(&cluster, change).contains(&restored)));
+    cluster.with_node(restored, |node| node.force_changes(&approvals));
+    cluster.wait_until_ready();
+    assert_converged(&mut cluster);
+}
+
 /// T12
 #[test]
 fn survivors_of_three_lost_disks_take_the_replacements_only_from_their_files() {

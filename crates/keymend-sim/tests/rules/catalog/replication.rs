@@ -425,3 +425,28 @@ fn round_is_fast_if_every_catalog_lacks_many_scattered_rows() {
     assert!(duration < SECOND, "the rounds took {duration:?}");
     assert_eq!(count_rows(&cluster), [ROW_COUNT as usize; 12]);
 }
+
+/// The key changes cells and is refreshed there. Of its former cell, 2 nodes have the row of the
+/// refresh, 2 have that of the move, and 1 is dead, so the rows alone decide nothing.
+#[test]
+fn holders_decide_an_undetermined_row_so_that_its_former_cell_can_retire() {
+    let options = ClusterOptions { node_count: 10, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let key = cluster.create_key(Scheme::Ed25519).record;
+    let [dead, outdated @ .., first, second] = key.holders;
+    cluster.run_for(SPREAD_TIME);
+    swap_cells(&mut cluster);
+    cluster.wait_until("the key has moved", can_retire);
+    cluster.destroy_node(dead);
+    let row = Row::from_record(&refresh_and_settle(&mut cluster, key.key_id).record);
+    let new_holder = cluster.get_holders(key.key_id)[0];
+    for node_id in [first, second] {
+        assert!(cluster.inject_message(new_holder, node_id, ReconcileMessage::Changed(key.key_id)));
+    }
+    cluster.run_for(SPREAD_TIME);
+    let has_row = |cluster: &Cluster, node_id| cluster.find_row(node_id, key.key_id) == Some(row);
+    assert!(has_row(&cluster, first) && has_row(&cluster, second));
+    outdated.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+    assert!(outdated.iter().all(|node_id| has_row(&cluster, *node_id)));
+}
