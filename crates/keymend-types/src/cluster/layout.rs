@@ -202,16 +202,24 @@ impl Placement {
     }
 }
 
+fn select_members(seed: Seed, members: &[(NodeId, usize)]) -> Holders {
+    match members.len() {
+        ..=8 => select_in_lanes::<8>(seed, members),
+        9..=16 => select_in_lanes::<16>(seed, members),
+        _ => select_in_lanes::<MAX_CELL_SIZE>(seed, members),
+    }
+}
+
 /// Implements [`Placement::select_holders`] in branch-free loops, which the compiler vectorizes.
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq", "x86_64+avx2"))]
-fn select_members(seed: Seed, members: &[(NodeId, usize)]) -> Holders {
-    let mut scores = [0; MAX_CELL_SIZE];
+fn select_in_lanes<const LANE_COUNT: usize>(seed: Seed, members: &[(NodeId, usize)]) -> Holders {
+    let mut scores = [0; LANE_COUNT];
     for (score, (node_id, _)) in scores.iter_mut().zip(members) {
         *score = compute_score(seed, node_id.0.into());
     }
     // A visited member counts as 0. That is the maximum only if the last member's score is 0.
     let mut remaining_scores = scores;
-    let mut zone_counts = [0_u8; MAX_CELL_SIZE];
+    let mut zone_counts = [0_u8; LANE_COUNT];
     let (mut holders, mut holder_count) = ([NodeId(0); HOLDER_COUNT], 0);
     // A validated cell can place every holder.
     while holder_count < HOLDER_COUNT {
