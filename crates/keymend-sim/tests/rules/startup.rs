@@ -224,6 +224,16 @@ fn fenced_incarnation_does_not_count_toward_a_majority() {
 /// S7: the nodes' cluster files have the retirement, but their disks are from before the move.
 #[test]
 fn key_on_disks_restored_from_before_a_retired_layout_is_not_reported_missing() {
+    check_key_in_retired_layout(false);
+}
+
+/// S7: the new holders have not heard of the key, so only the lookup in the retired layout finds it.
+#[test]
+fn lookup_finds_a_key_that_the_holders_in_a_retired_layout_have_not_announced() {
+    check_key_in_retired_layout(true);
+}
+
+fn check_key_in_retired_layout(drops_announcements: bool) {
     let (mut cluster, key, key_id, old_holders) = start_with_key(5);
     let added: Vec<_> = (0..5).map(|_| cluster.add_node()).collect();
     let backups: Vec<_> =
@@ -234,6 +244,12 @@ fn key_on_disks_restored_from_before_a_retired_layout_is_not_reported_missing() 
     });
     cluster.retire_old_layouts();
     cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(0)]);
+    drop_messages(&mut cluster, move |sender, recipient, message| {
+        drops_announcements
+            && old_holders.contains(&sender)
+            && !old_holders.contains(&recipient)
+            && matches!(message, Message::Reconcile(_) | Message::Catalog(_) | Message::Deal(_))
+    });
     for (node_id, mut backup) in backups {
         backup.changes = cluster.list_changes();
         cluster.restore_disk(node_id, &backup);

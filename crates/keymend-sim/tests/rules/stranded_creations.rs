@@ -423,10 +423,11 @@ fn two_layouts_with_one_number_yield_one_key() {
 /// The corrupt holder shows its share once its cell has layout 3, and still lacks the retirement.
 ///
 /// Returns whether only the retry's key settles. If `is_concurrent`, layout 3 is proposed without the retirement.
-/// With `is_draining`, it lacks the other cell and one of the original holders, and the cluster has a log.
+/// With `is_draining`, it lacks the other cell and one of the original holders. With both, the cluster has a log.
 fn has_one_key_after_reordered_changes(is_concurrent: bool, is_draining: bool) -> bool {
     let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
-    let mut cluster = Cluster::start(ClusterOptions { has_log: is_draining, ..options });
+    let has_log = is_concurrent && is_draining;
+    let mut cluster = Cluster::start(ClusterOptions { has_log, ..options });
     let placement = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
     let (request, holders) = create_request(&mut cluster);
     let key_id = strand_creation(&mut cluster, &request, holders[0], &holders[3..]);
@@ -456,7 +457,7 @@ fn has_one_key_after_reordered_changes(is_concurrent: bool, is_draining: bool) -
     let change = cluster.sign_records(state.attach_retirements(layout));
     let mut disk = cluster.snapshot_disk(holders[0]);
     disk.entries = hidden_entries;
-    disk.changes.extend((!is_draining).then(|| change.clone()));
+    disk.changes.extend((!has_log).then(|| change.clone()));
     cluster.restore_disk(holders[0], &disk);
     cluster.partition_nodes(&old_cell);
     let entry = cluster.get_cluster_state().list_log_changes().last().cloned();
@@ -480,6 +481,12 @@ fn layout_that_is_concurrent_with_a_retirement_yields_no_second_key() {
         has_one_key_after_reordered_changes(true, false),
         "a layout beside a retirement yields a second key"
     );
+}
+
+/// No holder waits for the drained cell, so only the repeated retirement target strands the creation.
+#[test]
+fn drain_that_arrives_without_an_earlier_retirement_yields_no_second_key() {
+    assert!(has_one_key_after_reordered_changes(false, true));
 }
 
 /// T12: a node applies no entry without its parents.

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "test helpers fail by panicking")]
 
 mod gray_failures;
+mod known_issues;
 mod server;
 mod simulation;
 
