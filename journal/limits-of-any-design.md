@@ -22,7 +22,13 @@ Each test asserts the limit, so it fails if the behaviour changes.
 - **Earlier content.** A checksum tree would detect a stale page beside a current root. The device can return the root's earlier content too. In both cases the peers repair the share.
 - **Older version.** A holder that has heard of the refresh could refuse the older version. With fewer than 3 shares of the refresh and a holder down, the key would then not sign, although 3 holders have one version (P4).
 
+**Second reader** (model review): accepted the six arguments with these restrictions, and the threat model's argument about a restored majority. The first two hold only for
+pooled randomness and for an active thief, and the threat model says so.
+
 ## Not such a limit
+
+An abandoned creation keeps its name after 3 replacements. No rule of the nodes can free it: `confirmed_key_keeps_its_name_after_three_replacements` leaves the same entries, from a
+confirmed key of 0.2.0-alpha.2, and so do 2 backups from the middle of a creation. The operators' own records can tell the runs apart, so [an operator record](key-seeds.md#names) would close it. It stays a known issue.
 
 Three retired nodes with the keys of all 5 former holders can attach a foreign key to a name (`former_holders_attach_no_foreign_key_to_a_name`). Its bytes equal those of a key that was restored
 to a retired layout, but a further witness tells them apart: a key from a retired layout could need a record of its existence on the current nodes, or an operator's approval. [That is the rule now](retired-names.md).

@@ -35,6 +35,9 @@ compare. Both levels ran at the same time, once, on a loaded machine:
 | d264049 | 111 of 111 | none | |
 | 9a9a389 | 413 of 415 | R4 `copy-range-to-helper-in-scan`; R6 `count-inventories-of-successive-processes` | The first sent its copy to a node that the test restarts, probably before the link was up. With another recipient, the scan reported 528 leaks. The second is open |
 
+Later mechanisms made two mutations survive, since each covered its test's scenario a second time. Holders now wait for the cell of an intermediate layout, so `layout-without-retirements`
+needs a test that drains that cell. Former holders now announce a restored key, so `ignore-retired-layouts-in-lookups` needs one that drops their messages.
+
 Two guesses were wrong. `--quick` only shows that a patch applies and that its test exists, not that the test fails. And one
 successful kill does not show that a test kills reliably.
 

@@ -89,6 +89,12 @@ After the last fix, no seed failed in 0..200,000 at commit 6f3bbac, in 1,000,000
 The first directed test also showed that a coordinator with only the old version of a moved key failed
 a signing request instead of forwarding it.
 
+## The cost of a seed
+
+The checks read each key's report after every input, and each report selects the key's holders. That selection always used 64 lanes, and took 28% of the samples.
+With 8 or 16 lanes for a small cell it takes 4%. Seeds 1 to 199 took 20.8, 26.6 and 25.3 CPU seconds before, and 19.6, 19.5 and 19.6 after, alternately on a loaded Ice Lake machine.
+The rest is flat: the nodes take 42%, the reports 18% and the invariants 14%. Checking only after some inputs would be faster, but would miss a false report that lasts for one event.
+
 ## Wrong guesses
 
 - Of the 19 failures in the first 1,000 seeds, 11 were the simulator's: it had submitted a change to no node.
