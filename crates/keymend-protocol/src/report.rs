@@ -241,6 +241,13 @@ impl NodeView<'_> {
             let message = "the operation is no inspection";
             return Err(RequestError::new(ErrorCode::InvalidRequest, message));
         };
+        // T8, R7: a guard counts each share that these filters show.
+        if matches!(filter, InspectFilter::All | InspectFilter::FewSharesWithout(_))
+            && !self.scrub.has_verified_loaded_shares()
+        {
+            let message = format!("node_id {} is still verifying its shares", self.context.id);
+            return Err(RequestError::new(ErrorCode::Unavailable, message));
+        }
         let max_limit =
             if *filter == InspectFilter::Report { MAX_PART_KEY_COUNT } else { u32::MAX };
         let (cursor, limit, salt) = (&cursor[..], max_limit.min(*limit) as usize, *salt);

@@ -177,6 +177,10 @@ impl Reconciler {
             return context.send_message(sender, ErasureMessage::Certificates(vec![certificate]));
         }
         let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
+        // V1, R7: a share in a view can authorize an erasure. An invalid one will stop this node.
+        if entry.finish_checks().is_err() {
+            return;
+        }
         // A record has the key's chain code, from which all its addresses follow.
         // X3: a holder in a lifted layout must learn of the restored version that replaces its own.
         let floor_layout = entry.get_floor().map(|floor| floor.layout);
