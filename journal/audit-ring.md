@@ -13,7 +13,8 @@ with two thread hand-offs, 5 `statx`, 4 `statfs`, 2 `pread` and a `utimensat`. A
 
 ## Argument
 
-Claim: when a client has a signature, 3 of its signers have its request on stable storage, except for corrupt ones and those whose volumes stalled for 100 ms (D3, as before).
+Claim: when a client has a signature, 3 of its signers have its request on stable storage, except for corrupt ones, those whose volumes stalled for 100 ms (D3, as before),
+and those whose ring another process has removed or overwritten since the log's last sync.
 
 1. *Each part waits.* `record_part` precedes every part and every aggregated signature. If the `signed` event has the request, it looks up the number of the item's `authorized` event, and logs
    that event if there is none. The earlier call at admission only starts the sync sooner. A part that reaches the queue without a number waits for all events. The check of T9 stays at the release.
@@ -28,6 +29,10 @@ Claim: when a client has a signature, 3 of its signers have its request on stabl
 
 What a crash can now lose is the `signed` event of the last signatures. Their rows have `release=unknown`.
 A ring that another process removes is noticed with the next batch; a kill within those 200 ms loses its newest events. An overwrite of its content is not noticed.
+
+A model tester read the code against these five steps, and ran 6 real nodes at 150 signatures/s through 3 power losses of all of them, one 100 ms after a restart.
+Each signature that preceded a loss was in 3 logs, in one run each with `io_uring`, with a thread and rotations, and after the removal of 4 rings and later of 4 directories.
+A full volume was only read. `audit_power_loss.rs` keeps two such runs, and one of them failed when 3 holders were exempt.
 
 ## Who submits the write
 

@@ -17,6 +17,10 @@ The targets were a start within 5 s, no step of the event loop over 5 ms, and 10
 | Verify the stored state on all cores | Not built: 17 s of CPU stay over 4 s on 4 cores |
 | A MAC under the sealing key replaces the checksum, and a start skips the signatures that it covers | Built. A bare checksum would let a writer of the data volume forge changes |
 
+The MAC's key depends on the sealing key, the cluster and the node. It does not cover the part or the offset of an append, and need not: each authenticated piece is a list of changes that this node has
+verified, and a merge takes them in any order. A writer of the volume can therefore only drop or repeat some, as with an old backup. A model tester read that, and found that the simulator and the property tests
+loaded every state with its signatures, which real nodes no longer do. They now skip them too.
+
 ## Results
 
 One busy Ice Lake machine, optimized builds without LTO. The changes were not timed separately. `docs/scaling.md` has the figures of serving nodes.

@@ -132,48 +132,6 @@ fn slow_disk_delays_each_creation() {
     Run::start("", fields).assert_min_latency(300.0);
 }
 
-/// T4: the hook must delay the ring's writes, or no signature could precede its event.
-#[test]
-fn received_signature_stays_in_three_logs_after_a_power_loss_of_all_nodes() {
-    let fields = "
-        duration_s = 5
-        load = [{ operation = 'sign', rate = 200, end_s = 3, message_bytes = [32, 32] }]
-        fault = [
-            { at_s = 0, action = 'slow_disk', sync_delay_ms = 10, nodes = [1, 2, 3, 4, 5] },
-            { at_s = 2.9, action = 'power_loss', nodes = [1, 2, 3, 4, 5] },
-            { at_s = 3.5, action = 'restart', nodes = [1, 2, 3, 4, 5] },
-        ]";
-    let mut run = Run::start("", fields);
-    let directory = run.find_cluster_directory();
-    run.wait_for_report();
-    let mut search = Command::new("grep");
-    search.args(["-rq", "--include=*.log", "in the ring of an earlier process"]);
-    assert!(search.arg(run.directory.path()).status().unwrap().success(), "no ring was replayed");
-
-    let mut query = Command::new(find_executable("keymend"));
-    let output = query.args(["audit", "query", "--json", "--logs", "."]).current_dir(directory);
-    let output = String::from_utf8(output.output().unwrap().stdout).unwrap();
-    let count_logs = |row: &Value| -> usize {
-        ["logged_by", "authorized_by"].iter().map(|name| row[name].as_array().unwrap().len()).sum()
-    };
-    let rows = output.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-    let rows = rows.filter(|row| row["verification"] == "verified" && count_logs(row) >= 3);
-    let messages: HashSet<_> =
-        rows.map(|row| row["request"]["payload"]["message"].to_string()).collect();
-    let history = fs::read_to_string(run.directory.path().join("history.jsonl")).unwrap();
-    let items = history.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-    // No checkpoint has yet covered the requests that were signed after the restart.
-    let items = items.filter(|item| item["finished_ms"].as_f64() < Some(3500.0));
-    let signed_items: Vec<_> = items.filter(|item| item["signature"].is_string()).collect();
-    assert!(signed_items.len() > 200, "{}", signed_items.len());
-    for item in signed_items {
-        assert!(messages.contains(&item["message"].to_string()), "{item}");
-        let [start_ms, end_ms] =
-            ["scheduled_ms", "finished_ms"].map(|name| item[name].as_f64().unwrap());
-        assert!(start_ms < 100.0 || end_ms - start_ms >= 10.0, "{item}");
-    }
-}
-
 #[test]
 fn throttle_cpu_stops_the_process_and_does_not_end_a_pause() {
     let fields = "

@@ -167,6 +167,7 @@ fn refusals_change_nothing() {
 
 #[test]
 fn damaged_or_newer_identity_is_refused() {
+    const NEXT_FORMAT: u32 = DIRECTORY_FORMAT_VERSION + 1;
     let (path, ..) = create_populated_directory();
     let identity_path = path.path().join("identity");
     for offset in 0..fs::read(&identity_path).unwrap().len() {
@@ -178,13 +179,13 @@ fn damaged_or_newer_identity_is_refused() {
         modify_file(&identity_path, |bytes| bytes[offset] ^= 1);
     }
     modify_file(&identity_path, |bytes| {
-        bytes[8] = 200;
+        bytes[8] = NEXT_FORMAT as u8;
         let checksum = blake3::hash(&bytes[..48]);
         bytes[48..64].copy_from_slice(&checksum.as_bytes()[..16]);
     });
     assert!(matches!(
         open_directory(&path),
-        Err(StoreError::UnsupportedFormat { version: 200, .. })
+        Err(StoreError::UnsupportedFormat { version: NEXT_FORMAT, .. })
     ));
 }
 
@@ -212,6 +213,35 @@ fn damaged_cluster_state_reads_as_absent() {
     }
     modify_file(&path.path().join("cluster-state"), |bytes| bytes[bytes.len() - 1] ^= 1);
     assert_eq!(directory.read_cluster_state(Base), None);
+}
+
+/// T1: a writer of the volume can put this node's header before the MAC of another file.
+#[test]
+fn cluster_state_of_another_node_cluster_or_sealing_key_reads_as_absent() {
+    const HEADER_LENGTH: usize = 64;
+    let (sealing_key, other_key) = (SealingKey::generate(), SealingKey::generate());
+    let write_state = |cluster_id, node_id, sealing_key| {
+        let path = tempfile::tempdir().unwrap();
+        let directory =
+            DataDirectory::initialize(path.path(), cluster_id, node_id, sealing_key, &SEED)
+                .unwrap();
+        directory.write_cluster_state(Base, b"state").unwrap();
+        (path.path().join("cluster-state"), directory, path)
+    };
+    let (state_path, directory, _guard) = write_state(CLUSTER_ID, 1, &sealing_key);
+    for (cluster_id, node_id, sealing_key, is_accepted) in [
+        (CLUSTER_ID, 1, &sealing_key, true),
+        (CLUSTER_ID, 2, &sealing_key, false),
+        ([3; 16], 1, &sealing_key, false),
+        (CLUSTER_ID, 1, &other_key, false),
+    ] {
+        let other = fs::read(&write_state(cluster_id, node_id, sealing_key).0).unwrap();
+        modify_file(&state_path, |bytes| {
+            bytes[HEADER_LENGTH..].copy_from_slice(&other[HEADER_LENGTH..])
+        });
+        let expected = StoredClusterState { bytes: b"state".into(), is_unauthenticated: false };
+        assert_eq!(directory.read_cluster_state(Base), is_accepted.then_some(expected));
+    }
 }
 
 #[test]

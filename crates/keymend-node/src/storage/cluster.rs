@@ -344,14 +344,21 @@ mod tests {
             directory.write_cluster_state(part, &line).unwrap();
             let load_sequence = || {
                 let result = ClusterStore::read_state(&directory, file_state.clone());
-                result.map_or(0, |(_, state)| state.get_move_rate().sequence)
+                result.map(|(_, state)| state.get_move_rate().sequence)
             };
-            assert_eq!(load_sequence(), 1);
+            assert_eq!(load_sequence().unwrap(), 1);
             let mut content = fs::read(path.path().join(name)).unwrap();
             content[64..96].copy_from_slice(blake3::hash(&line).as_bytes());
             fs::write(path.path().join(name), content).unwrap();
             assert!(directory.read_cluster_state(part).unwrap().is_unauthenticated);
-            assert_eq!(load_sequence(), 0);
+            match (part, load_sequence()) {
+                (ClusterStatePart::Recent, Ok(0)) => {}
+                (
+                    ClusterStatePart::Base,
+                    Err(NodeError::InvalidStoredState(ChangeError::TooFewApprovals { .. })),
+                ) => {}
+                outcome => panic!("{outcome:?}"),
+            }
         }
     }
 

@@ -33,8 +33,9 @@ pub struct Disk {
 }
 
 impl Disk {
+    /// Skips the signatures, as a node does for the files that it has authenticated.
     pub(super) fn load_cluster_state(&self, cluster_id: ClusterId) -> ClusterState {
-        ClusterState::from_stored_changes(cluster_id, &self.changes, false)
+        ClusterState::from_stored_changes(cluster_id, &self.changes, true)
             .expect("stored changes are valid")
     }
 

@@ -192,6 +192,23 @@ fn refuses_nothing_after_a_short_stall_of_a_needed_signer() {
     assert!(handles.into_iter().all(|handle| fixture.wait_for_signature(handle) < DEADLINE));
 }
 
+/// The signer reports one job that waits for 200 ms. A refusal would come later than its signature.
+#[test]
+fn refuses_nothing_after_one_slow_job_of_a_needed_signer() {
+    let mut fixture = Fixture::with_job_time(Scheme::Ed25519, JOB_TIME);
+    fixture.keep_three_holders();
+    let hint = AttemptHint { remaining_ms: Some(10_000), ..Default::default() };
+    let mut handles = Vec::new();
+    for index in 0..200 {
+        let job_time = if index == 100 { Duration::from_millis(200) } else { JOB_TIME };
+        fixture.cluster.set_job_time(fixture.peers[0], job_time);
+        let request = fixture.create_request();
+        handles.push(fixture.start_hinted_request(request, hint));
+        fixture.cluster.run_for(Duration::from_millis(5));
+    }
+    assert!(handles.into_iter().all(|handle| fixture.wait_for_signature(handle) < DEADLINE));
+}
+
 /// R9: two holders have returned without setups, and one of the other three is slow.
 #[test]
 fn expedites_no_setup_while_three_ready_holders_are_congested() {

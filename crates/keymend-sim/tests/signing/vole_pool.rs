@@ -282,9 +282,8 @@ fn pair_uses_the_base16_vole_only_if_both_nodes_are_compact() {
     }
 }
 
-#[test]
-fn signature_takes_at_most_125_kilobytes_with_its_refills() {
-    let mut fixture = start_holders_without_surplus();
+/// Returns the bytes of a signature by 3 holders, with its refills.
+fn measure_signature_bytes(mut fixture: Fixture) -> usize {
     let count_bytes = |fixture: &Fixture| -> usize {
         fixture
             .cluster
@@ -296,8 +295,19 @@ fn signature_takes_at_most_125_kilobytes_with_its_refills() {
     sign_steadily(&mut fixture, 100, SECOND / 100);
     let initial_count = count_bytes(&fixture);
     sign_steadily(&mut fixture, 200, SECOND / 100);
-    let byte_count = (count_bytes(&fixture) - initial_count) / 200;
+    (count_bytes(&fixture) - initial_count) / 200
+}
+
+#[test]
+fn signature_takes_at_most_125_kilobytes_with_its_refills() {
+    let byte_count = measure_signature_bytes(start_holders_without_surplus());
     assert!((100_000..=125_000).contains(&byte_count), "{byte_count} bytes");
+}
+
+#[test]
+fn signature_takes_at_most_180_kilobytes_while_the_surplus_grows() {
+    let byte_count = measure_signature_bytes(start_compact_holders());
+    assert!(byte_count <= 180_000, "{byte_count} bytes");
 }
 
 #[test]

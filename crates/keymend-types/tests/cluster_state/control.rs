@@ -139,12 +139,7 @@ fn omitted_freeze_and_policy_stay_in_force_and_omitted_removals_have_no_effect()
         apply_change(&mut state, |state| sign_policy(state, Some(3))),
     ];
     apply_change(&mut state, |_| rotation);
-    let mut adopted = ClusterState::from_stored_changes(
-        state.get_cluster_id(),
-        &state.list_stored_changes(),
-        false,
-    )
-    .unwrap();
+    let mut adopted = reload_state(&state);
     let summarize_state =
         |state: &ClusterState| (state.list_freezes().count(), list_cosigners(state));
     assert_eq!([&state, &adopted].map(summarize_state), [(2, vec![1, 2, 3]), (2, vec![1, 2, 3])]);

@@ -151,12 +151,7 @@ fn copy_receives_only_what_follows_its_checkpoints() {
     assert_ne!(copy.get_changes(), state.get_changes());
     copy.merge_changes(&page.changes);
     assert_eq!(copy.list_portable_changes(), state.list_portable_changes());
-    let loaded = ClusterState::from_stored_changes(
-        state.get_cluster_id(),
-        &state.list_stored_changes(),
-        false,
-    );
-    assert_eq!(loaded.unwrap().get_digest(), state.get_digest());
+    assert_eq!(reload_state(&state).get_digest(), state.get_digest());
 }
 
 /// The method of the figures in `docs/scaling.md`.

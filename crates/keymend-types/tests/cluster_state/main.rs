@@ -289,3 +289,14 @@ fn refuses_a_fork_and_a_rotation_that_only_the_new_operators_signed() {
     ));
     assert_eq!(*state.get_operators(), create_operators([4, 5, 6]));
 }
+
+/// Loads what a node stores of `state`. Skipping the signatures, as after a valid MAC, must change nothing.
+fn reload_state(state: &ClusterState) -> ClusterState {
+    let stored = state.list_stored_changes();
+    let [verified, trusted] = [false, true].map(|are_verified| {
+        ClusterState::from_stored_changes(state.get_cluster_id(), &stored, are_verified).unwrap()
+    });
+    assert_eq!(trusted.list_stored_changes(), verified.list_stored_changes());
+    assert_eq!(order::describe_state(&trusted), order::describe_state(&verified));
+    trusted
+}

@@ -107,10 +107,7 @@ fn seeded_histories_give_the_states_that_the_earlier_release_derived() {
             };
             descriptions.push(describe_state(&state));
         }
-        let stored = state.list_stored_changes();
-        let loaded =
-            ClusterState::from_stored_changes(state.get_cluster_id(), &stored, false).unwrap();
-        descriptions.push(describe_state(&loaded));
+        descriptions.push(describe_state(&reload_state(&state)));
         // Whether objects keep their order depends on the features of serde_json.
         descriptions.iter_mut().for_each(Value::sort_all_objects);
         hash = hash_parts("states", &[&hash, &serde_json::to_vec(&descriptions).unwrap()]);

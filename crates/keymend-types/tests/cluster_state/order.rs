@@ -106,7 +106,7 @@ pub fn describe_routing(state: &ClusterState) -> Value {
     })
 }
 
-fn describe_state(state: &ClusterState) -> Value {
+pub(super) fn describe_state(state: &ClusterState) -> Value {
     let is_destroyed = [0, 1, 2].map(|unix_ms| state.is_key_destroyed(&KeyId::MIN, unix_ms));
     let key = (state.get_key_status(&KeyId::MIN), is_destroyed);
     json!([describe_routing(state), key, list_permissions(state), state.get_move_rate()])
@@ -143,9 +143,8 @@ fn order_of_arrival_affects_only_the_restrictions_of_omitted_changes() {
                 state.merge_changes(&Vec::from_iter(batch.iter().map(|i| history[*i].clone())));
             }
             assert_eq!(state.get_digest(), reference.get_digest(), "seed {seed}");
-            let stored = state.list_stored_changes();
-            let loaded = ClusterState::from_stored_changes(state.get_cluster_id(), &stored, false);
-            assert_eq!(describe_state(&loaded.unwrap()), describe_state(&state), "seed {seed}");
+            let loaded = reload_state(&state);
+            assert_eq!(describe_state(&loaded), describe_state(&state), "seed {seed}");
 
             let (actual, limit) = (list_permissions(&state), list_permissions(&reference));
             assert!(

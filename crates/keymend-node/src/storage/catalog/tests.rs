@@ -84,6 +84,12 @@ fn damaged_file_loses_only_its_own_rows_and_is_usable_again() {
     let paths = list_paths(directory.path());
     let contents = Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
     for (index, (path, content)) in paths.iter().zip(&contents).enumerate() {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        let is_unaffected = |row: &&Row| match name.strip_prefix("catalog-") {
+            Some(shard_index) => shard_index.parse() != Ok(row.key_id.0[0] / 4),
+            None => !content.windows(row.key_id.0.len()).any(|bytes| bytes == row.key_id.0),
+        };
+        let unaffected_rows = Vec::from_iter(rows.iter().filter(is_unaffected));
         let flipped = (0..content.len()).rev().step_by(397).map(|offset| {
             let mut damaged = content.clone();
             damaged[offset] ^= 0x55;
@@ -97,6 +103,7 @@ fn damaged_file_loses_only_its_own_rows_and_is_usable_again() {
             let mut files = open_files(directory.path(), 100);
             let found = (0..2).find_map(|_| files.read_rows(ALL_KEYS, usize::MAX)).unwrap();
             assert!(found.len() > 400 && found.iter().all(|row| rows.binary_search(row).is_ok()));
+            assert!(unaffected_rows.iter().all(|row| found.binary_search(row).is_ok()), "{name}");
             let summaries = files.get_summaries(Prefix::default()).unwrap();
             assert_eq!(summaries[0].row_count, found.len() as u64);
             files.error = None;
