@@ -481,3 +481,39 @@ tests:
           - exp_labels: { job: keymend, severity: warning }
             exp_annotations:
               summary: "The last key of a client expires within 7 days. See `keymend client list`."
+
+  - name: old shares warn, as does a schedule that is dead, absent or without an age
+    interval: 1m
+    input_series:
+      - { series: 'up{job="keymend-fresh", instance="n1"}', values: 1x120 }
+      - { series: 'keymend_refresh_oldest_share_age_seconds{job="refresh-keymend-fresh", instance="s"}', values: Inf Inf 900x118 }
+      - { series: 'keymend_refresh_max_age_seconds{job="refresh-keymend-fresh", instance="s"}', values: 1000x120 }
+      - { series: 'up{job="keymend-old", instance="n1"}', values: 1x120 }
+      - { series: 'keymend_refresh_oldest_share_age_seconds{job="refresh-keymend-old", instance="s"}', values: 0+60x120 }
+      - { series: 'keymend_refresh_max_age_seconds{job="refresh-keymend-old", instance="s"}', values: 1000x120 }
+      - { series: 'up{job="keymend-dead", instance="n1"}', values: 1x120 }
+      - { series: 'keymend_refresh_oldest_share_age_seconds{job="refresh-keymend-dead", instance="s"}', values: 900x10 stale }
+      - { series: 'up{job="keymend-undated", instance="n1"}', values: 1x120 }
+      - series: 'keymend_refresh_oldest_share_age_seconds{job="refresh-keymend-undated", instance="s"}'
+        values: Inf+0x120
+      - { series: 'keymend_refresh_max_age_seconds{job="refresh-keymend-undated", instance="s"}', values: 1000x120 }
+      - { series: 'up{job="keymend-absent", instance="n1"}', values: 1x120 }
+    alert_rule_test:
+      - { alertname: KeymendSharesTooOld, eval_time: 70m, exp_alerts: [] }
+      - { alertname: KeymendShareAgeUnknown, eval_time: 55m, exp_alerts: [] }
+      - alertname: KeymendSharesTooOld
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: { job: refresh-keymend-old, instance: s, severity: warning }
+            exp_annotations:
+              summary: "s has keys whose shares exceed the maximum age. Read its log."
+              runbook: docs/runbook.md#refresh-on-a-schedule
+      - alertname: KeymendShareAgeUnknown
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: { job: keymend-dead, severity: warning }
+            exp_annotations: &unknown_age
+              summary: "No `keymend refresh schedule` knows the age of this cluster's shares. Start it, or read its log."
+              runbook: docs/runbook.md#refresh-on-a-schedule
+          - { exp_labels: { job: keymend-undated, severity: warning }, exp_annotations: *unknown_age }
+          - { exp_labels: { job: keymend-absent, severity: warning }, exp_annotations: *unknown_age }

@@ -230,3 +230,24 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has failed writes or damaged records."
+
+      - alert: KeymendSharesTooOld
+        # The age keeps growing if the schedule hangs. The next rule covers an unknown one.
+        expr: keymend_refresh_oldest_share_age_seconds < Inf > keymend_refresh_max_age_seconds
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has keys whose shares exceed the maximum age. Read its log."
+          runbook: docs/runbook.md#refresh-on-a-schedule
+
+      - alert: KeymendShareAgeUnknown
+        # The schedule of the cluster with the job NAME has the job refresh-NAME. This fires if it is dead,
+        # keeps restarting, finishes no pass, or cannot refresh a key of unknown age.
+        expr: >-
+          count by (job) (up{job=~"keymend.*"})
+          unless on (job) label_replace(keymend_refresh_oldest_share_age_seconds < Inf, "job", "$1", "job", "refresh-(.+)")
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "No `keymend refresh schedule` knows the age of this cluster's shares. Start it, or read its log."
+          runbook: docs/runbook.md#refresh-on-a-schedule

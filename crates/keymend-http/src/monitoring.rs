@@ -29,6 +29,11 @@ impl Monitor {
         Self { registry, durations }
     }
 
+    /// Returns the registry, for further metrics.
+    pub fn get_registry_mut(&mut self) -> &mut Registry {
+        &mut self.registry
+    }
+
     /// `outcome` is `ok` or the class of an error.
     pub fn record_request(&self, outcome: &str, duration: Duration) {
         self.durations

@@ -15,6 +15,7 @@ mod metrics;
 mod node_server;
 mod peer;
 mod process;
+mod reseal;
 mod runtime_thread;
 mod salvage;
 mod server;
@@ -35,6 +36,7 @@ pub use peer::probe_peer_address;
 pub use process::{
     LimitError, LogQueue, SwapProtection, check_process_limits, protect_from_swap, run_node,
 };
+pub use reseal::reseal_node;
 pub use salvage::{SalvageReport, salvage_shares};
 pub use server::check_certificate;
 pub use storage::{

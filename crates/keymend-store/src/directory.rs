@@ -18,11 +18,12 @@ use crate::file::{
     create_private_directory, is_same_file, list_directory, restore_directory, write_atomically,
 };
 use crate::header::{BASE_DIRECTORY_FORMAT, DIRECTORY_FORMAT_VERSION, FileHeader, HEADER_LENGTH};
+use crate::reseal::finish_reseal;
 use crate::shares::create_share_file;
 use crate::watched_file::{FileStamp, stamp_file};
 use crate::{SealingKey, StoreError};
 
-const IDENTITY_FILE_NAME: &str = "identity";
+pub(crate) const IDENTITY_FILE_NAME: &str = "identity";
 /// What a new file system or an interrupted initialization leaves in an empty directory.
 const IGNORED_ENTRY_NAMES: [&str; 2] = ["lost+found", "identity.tmp"];
 
@@ -81,7 +82,9 @@ impl DataDirectory {
     ) -> Result<Self, StoreError> {
         let path = path.as_ref();
         let header = FileHeader::new(cluster_id, node_id, sealing_key);
-        Self::open_locked(path, header, sealing_key, lock_directory(path)?)
+        let lock = lock_directory(path)?;
+        finish_reseal(path, &header, sealing_key)?;
+        Self::open_locked(path, header, sealing_key, lock)
     }
 
     /// Returns the incarnation seed, after the checks of [`Self::open`]. It takes no lock, so a

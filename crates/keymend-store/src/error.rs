@@ -89,6 +89,14 @@ pub enum StoreError {
         /// The directory.
         path: PathBuf,
     },
+    /// The sealing key was not changed.
+    #[error("cannot reseal {path}: {reason}")]
+    CannotReseal {
+        /// The data directory.
+        path: PathBuf,
+        /// The cause, with its remedy.
+        reason: &'static str,
+    },
     /// A value exceeds [`MAX_VALUE_LENGTH`].
     #[error("value length is {length} bytes; the limit is {MAX_VALUE_LENGTH}")]
     ValueTooLarge {

@@ -23,7 +23,7 @@ pub(crate) struct FileHeader {
     pub(crate) format_version: u32,
     pub(crate) cluster_id: [u8; 16],
     pub(crate) node_id: u32,
-    key_check: [u8; 16],
+    pub(crate) key_check: [u8; 16],
 }
 
 impl FileHeader {

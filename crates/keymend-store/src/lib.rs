@@ -27,6 +27,7 @@ mod faulty_file;
 mod file;
 mod header;
 pub mod inspect;
+mod reseal;
 mod sealing_key;
 mod shares;
 mod watched_file;
@@ -36,6 +37,7 @@ pub use cluster_state::{ClusterStatePart, StoredClusterState};
 pub use directory::DataDirectory;
 pub use error::StoreError;
 pub use header::{BASE_DIRECTORY_FORMAT, DIRECTORY_FORMAT_VERSION, FORMAT_VERSION};
+pub use reseal::reseal_directory;
 pub use sealing_key::{SealingKey, SealingKeyError};
 pub use shares::{
     DamageReport, FREE_BLOCK, MAX_VALUE_LENGTH, OpenReport, RecordKey, SHARE_FILE_NAME,

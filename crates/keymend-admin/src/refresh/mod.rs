@@ -1,6 +1,8 @@
 //! Refreshes many keys at a limited rate, while it lists them. Only the failed keys stay in memory.
 
+mod metrics;
 mod progress;
+mod schedule;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -12,9 +14,11 @@ use keymend_client::{Client, KeyScan};
 use keymend_types::cluster::ClusterState;
 use keymend_types::encoding::{encode_value, hash_parts};
 use keymend_types::{KeyId, Namespace, NodeId};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, sleep_until};
 
+pub use self::metrics::ScheduleMetrics;
 pub use self::progress::ProgressFile;
+pub use self::schedule::{PassReport, RefreshSchedule, ScheduleOptions};
 use crate::cluster_status::{ClusterStatus, get_live_node};
 use crate::{Error, Result, get_unix_time_ms};
 
@@ -157,7 +161,7 @@ impl<'a> RefreshJob<'a> {
     }
 
     fn get_batch_size(&self) -> usize {
-        ((self.keys_per_second * BATCH_INTERVAL.as_secs_f64()) as usize).clamp(1, MAX_BATCH_SIZE)
+        compute_batch_size(self.keys_per_second)
     }
 
     /// Gives each deferred key its attempt, unless a holder still cannot take part.
@@ -181,16 +185,7 @@ impl<'a> RefreshJob<'a> {
         batches: impl Stream<Item = Batch>,
         can_defer: bool,
     ) -> Result<()> {
-        let mut timer =
-            interval(Duration::from_secs_f64(self.get_batch_size() as f64 / self.keys_per_second));
-        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let paced = stream::unfold((Box::pin(batches), timer), async |(mut batches, mut timer)| {
-            let batch = batches.next().await?;
-            if !batch.key_ids.is_empty() {
-                timer.tick().await;
-            }
-            Some((batch, (batches, timer)))
-        });
+        let paced = pace_batches(batches, self.keys_per_second, |batch| batch.key_ids.len());
         let client = self.client.clone();
         let start_batch = |Batch { key_ids, cursor }| {
             let task = tokio::spawn(refresh_batch(client.clone(), key_ids, can_defer));
@@ -240,6 +235,26 @@ impl Failures {
         self.key_ids.push(key_id);
         self.first_error.get_or_insert((key_id, error));
     }
+}
+
+fn compute_batch_size(keys_per_second: f64) -> usize {
+    ((keys_per_second * BATCH_INTERVAL.as_secs_f64()) as usize).clamp(1, MAX_BATCH_SIZE)
+}
+
+/// Delays each batch by the time that its predecessor's keys take at `keys_per_second`. A late batch
+/// causes no burst.
+fn pace_batches<T>(
+    batches: impl Stream<Item = T>,
+    keys_per_second: f64,
+    count_keys: fn(&T) -> usize,
+) -> impl Stream<Item = T> {
+    stream::unfold((Box::pin(batches), Instant::now()), move |(mut batches, due_at)| async move {
+        let batch = batches.next().await?;
+        let start_at = due_at.max(Instant::now());
+        sleep_until(due_at).await;
+        let duration = Duration::from_secs_f64(count_keys(&batch) as f64 / keys_per_second);
+        Some((batch, (batches, start_at + duration)))
+    })
 }
 
 /// Returns at least one batch. The last has `cursor`.

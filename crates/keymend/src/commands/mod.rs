@@ -21,6 +21,7 @@ mod operator;
 mod payload;
 mod policy;
 mod proposal;
+mod refresh;
 mod report;
 mod sign;
 mod transaction;
@@ -54,6 +55,9 @@ pub enum Command {
     /// Export keys to 5 offline recovery keys, and restore them
     #[command(subcommand)]
     Backup(backup::Command),
+    /// Keep the age of all shares below a maximum
+    #[command(subcommand)]
+    Refresh(refresh::Command),
     /// Measure signing latency under open-loop load
     Bench(bench::Arguments),
     /// Serve AWS KMS, Ethereum JSON-RPC and JSON endpoints for one client
@@ -113,6 +117,7 @@ impl Command {
             Self::Verify(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::Import(command) => command.run(context),
             Self::Backup(command) => command.run(context),
+            Self::Refresh(command) => command.run(context),
             Self::Bench(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::Gateway(arguments) => arguments.run(context),
             Self::Cluster(command) => context.run_until_interrupted(command.run(context)),

@@ -4,6 +4,7 @@ mod approve;
 mod confirm;
 mod erase_damage;
 mod host;
+mod reseal;
 mod salvage;
 mod status;
 
@@ -53,6 +54,8 @@ pub enum Command {
     Salvage(salvage::Arguments),
     /// Erase the damaged records and set-aside files that this host's stopped node retains
     EraseDamage(erase_damage::Arguments),
+    /// Change the sealing key of this host's stopped node
+    Reseal(reseal::Arguments),
     /// Let starting nodes serve although they cannot reach a majority of their cell
     Confirm(confirm::Arguments),
     /// Change the addresses at which a node is dialed; no share changes
@@ -107,6 +110,7 @@ impl Command {
             }
             Self::Approve(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::EraseDamage(arguments) => arguments.run(context),
+            Self::Reseal(arguments) => arguments.run(context),
             Self::Salvage(arguments) => arguments.run(context),
             Self::SetAddress { node_id, addresses, approval } => {
                 context.run_until_interrupted(approval.apply_records(context, |state| {

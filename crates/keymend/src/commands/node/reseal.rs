@@ -1,0 +1,45 @@
+//! `keymend node reseal`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context as _, Result};
+use clap::Args;
+use keymend_node::{Config, NodeError, reseal_node};
+use keymend_store::StoreError;
+use serde_json::json;
+
+use super::ConfigArguments;
+use crate::context::Context;
+
+#[derive(Debug, Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArguments,
+    /// A copy of the node's TOML file with the present sealing_key; --config has the new one
+    #[arg(long, value_name = "FILE")]
+    old_config: PathBuf,
+}
+
+impl Arguments {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let config = Config::load_file(self.config.config)?;
+        let old_config = Config::load_file(self.old_config).context("--old-config")?;
+        let key_count = reseal_node(&config, &old_config.sealing_key).map_err(add_advice)?;
+        let text = key_count
+            .map_or("The data directory has the new sealing key already.".into(), |count| {
+                format!("Sealed the shares of {count} keys with the new sealing key.")
+            });
+        context.output.print_result(&json!({ "resealed_key_count": key_count }), text)
+    }
+}
+
+fn add_advice(error: NodeError) -> anyhow::Error {
+    let advice = match &error {
+        NodeError::Store(StoreError::Locked { .. }) => "stop the node first",
+        NodeError::Store(StoreError::WrongSealingKey { .. }) => {
+            "neither --config nor --old-config has the present sealing key"
+        }
+        _ => return error.into(),
+    };
+    anyhow::Error::new(error).context(advice)
+}
