@@ -5,6 +5,7 @@ Usage: next_release.py SOURCE_DIRECTORY [--check]
 The edits are those that docs/development.md asks of a real release.
 """
 
+import os
 import re
 import sys
 from pathlib import Path
@@ -67,7 +68,10 @@ def main() -> None:
         if match_count != 1:
             sys.exit(f"{path} has {match_count} matches of {pattern!r}; expected 1")
         if "--check" not in sys.argv:
+            # Cargo then rebuilds only after a change of the file or of this script.
+            time_ns = max(file.stat().st_mtime_ns for file in (path, Path(__file__)))
             path.write_text(text)
+            os.utime(path, ns=(time_ns, time_ns))
 
 
 if __name__ == "__main__":

@@ -261,6 +261,7 @@ impl Config {
         let hours = self.min_backup_waiting_period_h.unwrap_or(DEFAULT_BACKUP_WAITING_PERIOD_H);
         let limits = Limits {
             min_backup_waiting_period: Duration::from_hours(hours.into()),
+            resolves_host_names: true,
             ..Limits::default()
         };
         let Some(target_ms) = self.latency_target_ms else { return Ok(limits) };

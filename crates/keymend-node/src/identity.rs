@@ -41,12 +41,27 @@ pub fn initialize_node(config: &Config) -> Result<PublicKey, NodeError> {
 
 /// P10: like [`initialize_node`], but the new key determines the node ID, and `config.node_id` is unused.
 ///
-/// The data directory must be blank.
+/// The data directory must be blank, or have a derived ID, which is then returned with its key.
 pub fn initialize_node_with_derived_id(config: &Config) -> Result<(NodeId, PublicKey), NodeError> {
     let (cluster, sealing_key) = load_inputs(config)?;
+    let (path, cluster_id) = (&config.data_directory, cluster.verify_changes()?.get_cluster_id().0);
+    let read_key = |node_id| {
+        let seed = DataDirectory::read_incarnation_seed(path, cluster_id, node_id, &sealing_key)?;
+        Ok((NodeId(node_id), SigningKey::from_seed(&seed).get_public_key()))
+    };
+    let existing = match read_key(config.node_id.0) {
+        Err(StoreError::WrongNode { actual, .. }) => read_key(actual),
+        result => result,
+    };
+    match existing {
+        Ok((node_id, key)) if node_id == NodeId::derive_from_key(&key) => {
+            return Ok((node_id, key));
+        }
+        Ok(_) | Err(StoreError::NotInitialized { .. }) => {}
+        Err(error) => return Err(error.into()),
+    }
     let key = SigningKey::generate(&mut UnwrapErr(SysRng));
     let node_id = NodeId::derive_from_key(&key.get_public_key());
-    let (path, cluster_id) = (&config.data_directory, cluster.verify_changes()?.get_cluster_id().0);
     DataDirectory::initialize(path, cluster_id, node_id.0, &sealing_key, key.expose_seed())?;
     Ok((node_id, key.get_public_key()))
 }

@@ -103,6 +103,9 @@ pub struct Limits {
     pub state_page_bytes: usize,
     /// Each link, and so each TLS session between nodes, is renewed within this time (S9).
     pub link_lifetime: Duration,
+    /// Whether the transport resolves host names, whose records can be outdated (D3). The simulator's
+    /// does not.
+    pub resolves_host_names: bool,
     /// No ECDSA setup is used for longer (S9).
     pub ecdsa_setup_lifetime: Duration,
     /// No triple seed is kept for longer (S8). Its owner replaces it within 10/11 of this time.
@@ -156,6 +159,7 @@ impl Default for Limits {
             jobs_per_peer: 2048,
             state_page_bytes: 256 * 1024,
             link_lifetime: Duration::from_secs(3600),
+            resolves_host_names: false,
             ecdsa_setup_lifetime: Duration::from_secs(3590),
             triple_seed_lifetime: Duration::from_secs(660),
         }

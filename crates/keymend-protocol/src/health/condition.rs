@@ -89,6 +89,10 @@ impl Health {
         if self.has_started || reconciler.is_awaiting_catalog(context) {
             return self.has_started;
         }
+        // The next restart would cut this node off if its name still led to its previous address.
+        if link::count_awaited_dials(context) > HOLDER_COUNT - THRESHOLD {
+            return false;
+        }
         !signing.is_warming_up()
             || (has_settled_shares(context, reconciler)
                 && context.links.get_cell_peers().iter().filter(lacks_setup).count()

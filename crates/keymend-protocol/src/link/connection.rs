@@ -286,6 +286,9 @@ fn adopt_link(
     let opened_at = link.opened_at;
     if link.dialed.is_some() {
         peer.dialer.record_success();
+        peer.dialed_boot_id = Some(process.boot_id);
+    } else {
+        peer.has_dialed = true;
     }
     let mut is_renewal = false;
     if let Some((old_id, old)) =

@@ -1,6 +1,7 @@
 //! Which nodes to dial, and when.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -148,7 +149,37 @@ fn needs_link(context: &Context, node_id: NodeId) -> bool {
         || (links.peers.get(&node_id))
             .is_some_and(|peer| peer.link_id.is_some() || !peer.dialer.queue.is_empty());
     context.state != NodeState::Fenced
-        && (is_renewal_due(context, node_id) || (is_in_use && !may_work))
+        && (is_renewal_due(context, node_id)
+            || (is_in_use && !may_work)
+            || (may_work && owes_dial(context, node_id)))
+}
+
+fn has_host_name(context: &Context, node_id: NodeId) -> bool {
+    context.limits.resolves_host_names
+        && (context.cluster.get_nodes().get(&node_id))
+            .is_some_and(|record| record.peer_address.parse::<SocketAddr>().is_err())
+}
+
+/// D3: returns whether a cell peer waits for the proof that its host name leads to its process. The
+/// new link renews the one that the peer has dialed.
+fn owes_dial(context: &Context, node_id: NodeId) -> bool {
+    let links = &context.links;
+    has_host_name(context, node_id)
+        && links.cell_peers.contains(&node_id)
+        && (links.peers.get(&node_id))
+            .is_some_and(|peer| peer.dialed_boot_id != links.get_boot_id(node_id))
+}
+
+/// D3: counts the responsive cell peers that have not reached this process by its host name.
+pub(crate) fn count_awaited_dials(context: &Context) -> usize {
+    if !has_host_name(context, context.id) {
+        return 0;
+    }
+    let is_awaited = |peer: &&NodeId| {
+        context.is_responsive(**peer)
+            && context.links.peers.get(peer).is_none_or(|peer| !peer.has_dialed)
+    };
+    context.links.cell_peers.iter().filter(is_awaited).count()
 }
 
 /// T3: keeps an on-demand link into the cell of each gossip peer that cannot be dialed.

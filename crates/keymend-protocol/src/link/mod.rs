@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 pub(crate) use connection::{broadcast_heartbeat, handle_link_opened, receive_frame, remove_link};
-pub(crate) use dial::record_dial_failure;
+pub(crate) use dial::{count_awaited_dials, record_dial_failure};
 pub(crate) use gossip::{Gossip, get_startup_status, handle_state_write};
 pub(crate) use input::{LinkTimer, handle_timer, start_links};
 pub(crate) use merge::{ChangeSource, finish_merge, merge_changes, start_merge};
@@ -182,6 +182,10 @@ struct Peer {
     /// When a message other than a heartbeat was last sent or received.
     last_used_at: Instant,
     dialer: dial::Dialer,
+    /// The peer's latest process that a dial of this node has reached.
+    dialed_boot_id: Option<BootId>,
+    /// Whether a dial of the peer has reached this process.
+    has_dialed: bool,
 }
 
 impl Links {

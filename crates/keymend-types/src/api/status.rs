@@ -181,7 +181,7 @@ impl NodeStatus {
                 unheard_peers.len()
             )),
             NodeState::Serving if !self.faults.iter().any(|fault| fault.prevents_signing()) => {
-                Some("starting: ECDSA setups or queued requests remain".into())
+                Some("starting: ECDSA setups or queued requests remain, or peers have not reached its host name".into())
             }
             NodeState::Serving => None,
         };

@@ -36,6 +36,7 @@ mod private_keys;
 mod process;
 mod prompts;
 mod proposals;
+mod readiness;
 mod refresh_schedule;
 mod replacement;
 mod report;

@@ -243,6 +243,7 @@ async fn restored_node_completes_no_outdated_majority() {
     };
     workspace.write_file("added.toml", build_config(6));
     let added = workspace.run_json("node init --derive-id --config added.toml");
+    assert_eq!(workspace.run_json("node init --derive-id --config added.toml"), added);
     let (node_id, key) =
         (added["node_id"].as_u64().unwrap(), added["public_key"].as_str().unwrap());
     write_node_list(node_id, 9108, &generate_public_key());

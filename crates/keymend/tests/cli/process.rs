@@ -47,7 +47,7 @@ fn load_config(workspace: &Workspace) -> Config {
 }
 
 /// Returns the head of the response.
-fn fetch_path(address: SocketAddr, path: &str) -> io::Result<String> {
+pub fn fetch_path(address: SocketAddr, path: &str) -> io::Result<String> {
     let (mut stream, mut head) = (TcpStream::connect(address)?, Vec::new());
     stream.set_read_timeout(Some(TIMEOUT))?;
     stream.write_all(format!("GET {path} HTTP/1.1\r\nhost: test\r\n\r\n").as_bytes())?;

@@ -1,11 +1,12 @@
-//! C4: a rolling upgrade to a later release, its rollback and its finalization, all under load.
+//! C4: a rolling upgrade to a later release, its rollback and its finalization, and a scheduled refresh,
+//! all under load.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use keymend_client::{Client, ClientOptions};
@@ -16,9 +17,11 @@ use keymend_testbed::load::{KeySampler, LoadKey, SignLoad, SignRecord, SignSumma
 use keymend_testbed::{CUSTODY_MIX, ClusterOptions, LocalCluster, create_keys, split_by_fraction};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
 
 use crate::approval::build_enrollment;
-use crate::support::{APPROVAL, BINARY, TIMEOUT, Workspace, check_output};
+use crate::refresh_schedule::{AGE_METRIC, Scheduler};
+use crate::support::{APPROVAL, BINARY, TIMEOUT, Workspace, check_output, wait_until};
 
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
@@ -70,6 +73,8 @@ impl MixedCluster {
     async fn restart_zones(&self, zones: &[Vec<NodeId>], binary: &Path) {
         self.select_release(binary);
         for node_ids in zones {
+            let list = Vec::from_iter(node_ids.iter().map(NodeId::to_string)).join(",");
+            self.workspace.run_command(&format!("cluster can-stop {list}"));
             self.stop_nodes(node_ids).await;
             for &node_id in node_ids {
                 self.nodes.restart_node(node_id).await.unwrap();
@@ -155,6 +160,63 @@ async fn sign_until_stopped(
     records
 }
 
+/// `KEYMEND_UPGRADE_SIZE=brief` selects the cluster and the load of `scenarios/brief.toml`.
+fn is_brief_size() -> bool {
+    env::var("KEYMEND_UPGRADE_SIZE").is_ok_and(|size| size == "brief")
+}
+
+/// Signing requests, which are summarized by the step during which they were due.
+struct BackgroundLoad {
+    task: JoinHandle<Vec<SignRecord>>,
+    is_stopped: Arc<AtomicBool>,
+    steps: Vec<(&'static str, Instant)>,
+}
+
+impl BackgroundLoad {
+    async fn start_with_cluster() -> (MixedCluster, Self) {
+        let (node_count, zone_count, key_count, rate) =
+            if is_brief_size() { (48, 6, 60_000, 4000.0) } else { (8, 4, 500, 100.0) };
+        let cluster = MixedCluster::start(node_count, zone_count).await;
+        let options = ClientOptions { verify_signatures: false, ..Default::default() };
+        let client = cluster.nodes.create_client(options);
+        let keys = create_load_keys(&client, key_count).await;
+        cluster.wait_until_ready().await;
+        let (is_stopped, steps) = (Arc::<AtomicBool>::default(), vec![("before", Instant::now())]);
+        let task = tokio::spawn(sign_until_stopped(client, keys, rate, is_stopped.clone()));
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        (cluster, Self { task, is_stopped, steps })
+    }
+
+    fn begin_step(&mut self, name: &'static str) {
+        self.steps.push((name, Instant::now()));
+    }
+
+    /// No request may fail, and at the size of the brief none may be late.
+    async fn check_requests(self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+        let mut records = self.task.await.unwrap();
+        records.sort_by_key(|record| record.scheduled);
+        let (mut lines, mut bad_count) = (Vec::new(), 0);
+        for (name, start) in self.steps.into_iter().rev() {
+            let records = records.split_off(records.partition_point(|item| item.scheduled < start));
+            let late_count = records.iter().filter(|item| item.get_latency_ms() > 300.0).count();
+            let SignSummary { succeeded, failed, invalid, first_error, latency_ms } =
+                SignSummary::from_records(&records);
+            lines.push(format!(
+                "{name}: {succeeded} signed, {failed} failed, {invalid} invalid, {late_count} late; \
+                 median {:.1} ms, maximum {:.0} ms {}",
+                latency_ms.p50,
+                latency_ms.max,
+                first_error.unwrap_or_default()
+            ));
+            bad_count += failed + invalid + usize::from(succeeded == 0);
+            bad_count += if is_brief_size() { late_count } else { 0 };
+        }
+        lines.iter().rev().for_each(|line| println!("{line}"));
+        assert_eq!(bad_count, 0);
+    }
+}
+
 #[test]
 fn edits_of_the_later_release_match_the_source() {
     let mut command = Command::new("python3");
@@ -162,31 +224,22 @@ fn edits_of_the_later_release_match_the_source() {
     check_output(command.output().unwrap(), 0, "next_release.py");
 }
 
-/// `KEYMEND_UPGRADE_SIZE=brief` selects the cluster and the load of `scenarios/brief.toml`.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs a second build; run tests/upgrade/run"]
 async fn cluster_signs_throughout_an_upgrade_a_rollback_and_a_finalization() {
     let (old, new) = (Path::new(BINARY), &PathBuf::from(env::var("KEYMEND_NEXT_BINARY").unwrap()));
-    let is_brief = env::var("KEYMEND_UPGRADE_SIZE").is_ok_and(|size| size == "brief");
-    let (node_count, zone_count, key_count, rate) =
-        if is_brief { (48, 6, 60_000, 4000.0) } else { (8, 4, 500, 100.0) };
-    let cluster = MixedCluster::start(node_count, zone_count).await;
+    let (cluster, mut load) = BackgroundLoad::start_with_cluster().await;
     let (workspace, zones) = (&cluster.workspace, &cluster.zones);
-    let client = cluster
-        .nodes
-        .create_client(ClientOptions { verify_signatures: false, ..Default::default() });
-    let (keys, is_stopped) =
-        (create_load_keys(&client, key_count).await, Arc::new(AtomicBool::new(false)));
     cluster.approve_change(old, 0, &build_enrollment(workspace, "former"));
-    cluster.wait_until_ready().await;
-    let load = tokio::spawn(sign_until_stopped(client, keys, rate, is_stopped.clone()));
 
+    load.begin_step("upgrade of half the zones");
     let (first_zones, other_zones) = zones.split_at(zones.len() / 2);
     cluster.restart_zones(first_zones, new).await;
     assert_eq!(
         [first_zones, other_zones].map(|zones| cluster.count_peer_formats(zones[0][0])),
         [2, 1]
     );
+    load.begin_step("two rebuilds");
     cluster.rebuild_node(first_zones[0][0], new).await;
     cluster.rebuild_node(other_zones[0][0], old).await;
     assert!(
@@ -194,15 +247,19 @@ async fn cluster_signs_throughout_an_upgrade_a_rollback_and_a_finalization() {
             .approve_change(new, 1, "cluster finalize-upgrade")
             .contains("run an earlier release")
     );
+    load.begin_step("upgrade of the others");
     cluster.restart_zones(other_zones, new).await;
     cluster.approve_change(new, 0, "client revoke former");
     assert!(cluster.approve_change(new, 1, "layout set-rate 7").contains("finalize-upgrade"));
     assert_eq!(cluster.list_directory_formats(), [BASE_DIRECTORY_FORMAT].into());
 
+    load.begin_step("rollback");
     cluster.restart_zones(zones, old).await;
     workspace.expect_error(1, "key list --namespace default --client-key former.key", "is revoked");
 
+    load.begin_step("second upgrade");
     cluster.restart_zones(zones, new).await;
+    load.begin_step("finalization");
     cluster.approve_change(new, 0, "cluster finalize-upgrade");
     cluster.approve_change(new, 0, "layout set-rate 7");
     assert_eq!(cluster.list_directory_formats(), [BASE_DIRECTORY_FORMAT + 1].into());
@@ -213,13 +270,31 @@ async fn cluster_signs_throughout_an_upgrade_a_rollback_and_a_finalization() {
     cluster.nodes.wait_until_ready(&cluster.nodes.get_node_ids(), TIMEOUT).await.unwrap();
     assert!(cluster.read_data_file(node_id, "cluster-state")[96..].starts_with(b"#next"));
 
-    is_stopped.store(true, Ordering::Relaxed);
-    let records = load.await.unwrap();
-    let (summary, late_count) = (
-        SignSummary::from_records(&records),
-        records.iter().filter(|record| record.get_latency_ms() > 300.0).count(),
-    );
-    println!("{summary:?}; {late_count} requests took over 300 ms");
-    assert!(summary.succeeded > 0 && summary.failed + summary.invalid == 0);
-    assert!(!is_brief || late_count == 0);
+    load.check_requests().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs an idle machine; run tests/upgrade/run"]
+async fn cluster_signs_throughout_a_scheduled_refresh() {
+    let (cluster, mut load) = BackgroundLoad::start_with_cluster().await;
+    let key_count = cluster.workspace.run_command("key list").lines().count() as f64;
+    let count_keys =
+        |scheduler: &Scheduler| scheduler.fetch_metric("keymend_refresh_refreshed_keys_total");
+
+    load.begin_step("default rate, until a kill");
+    let scheduler = Scheduler::start(&cluster.workspace, "--max-age 30d");
+    wait_until("a part is refreshed", || count_keys(&scheduler) >= (key_count / 2.0).min(2000.0));
+    let first_count = count_keys(&scheduler);
+    drop(scheduler);
+
+    load.begin_step("1,000 keys per second");
+    let scheduler = Scheduler::start(&cluster.workspace, "--max-age 30d --rate 1000");
+    wait_until("all keys are refreshed", || scheduler.fetch_metric(AGE_METRIC).is_finite());
+    assert!(first_count + count_keys(&scheduler) <= key_count);
+    drop(scheduler);
+
+    load.begin_step("a pass without a due key");
+    let report = cluster.workspace.run_json("refresh schedule --max-age 30d --once");
+    assert_eq!(report["skipped"].as_f64(), Some(key_count), "{report}");
+    load.check_requests().await;
 }
