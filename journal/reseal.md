@@ -30,4 +30,5 @@ that is later erased, needs the escrow. A copy of the directory that is taken be
 
 ## Test
 
-A preloaded library kills the command, or returns `EIO`, at each of its writes, syncs, renames and removals in turn. Each outcome is then opened, or resealed again with a second kill. The test does not drop unsynced writes.
+A preloaded library kills the command, or returns `EIO`, at each of its writes, syncs, renames and removals in turn. Each outcome is then opened, or resealed again with a second kill. A model tester read the argument and traced the order of the syncs; nobody has dropped unsynced writes.
+That trace also showed that the command could dump core with every share, as could `node salvage`. All `node` commands now disable that.

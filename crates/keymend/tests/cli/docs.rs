@@ -82,7 +82,7 @@ fn documented_commands_deploy_and_recover_a_cluster() {
         "is not initialized",
         "exit code 2",
         "Every key keeps 3 live, verified holders",
-        "keys with the new sealing key",
+        "keys with the key from the file",
         "would move about",
         "Retire layout 1.",
         "Remove node 2 from the cluster.",

@@ -16,6 +16,7 @@ use keymend_admin::cluster_status::get_live_node;
 use keymend_node::Config;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{ClusterState, NodeRecord, Record};
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 pub use status::{NodeReport, describe_block_reason, describe_key_state, watch_recovery};
 
 use crate::approval::ApprovalArguments;
@@ -93,6 +94,8 @@ pub struct AddressArguments {
 
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
+        // A core dump of a command on the host would contain the sealing key, and perhaps all shares.
+        set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
         match self {
             Self::Init { config, derive_id } => {
                 host::initialize_host(context, &Config::load_file(config.config)?, derive_id)

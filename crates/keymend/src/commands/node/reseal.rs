@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
 use clap::Args;
-use keymend_node::{Config, NodeError, reseal_node};
+use keymend_api::describe_program;
+use keymend_node::{Config, NodeError, SealingKeySource, reseal_node};
 use keymend_store::StoreError;
 use serde_json::json;
 
@@ -25,10 +26,15 @@ impl Arguments {
         let config = Config::load_file(self.config.config)?;
         let old_config = Config::load_file(self.old_config).context("--old-config")?;
         let key_count = reseal_node(&config, &old_config.sealing_key).map_err(add_advice)?;
-        let text = key_count
-            .map_or("The data directory has the new sealing key already.".into(), |count| {
-                format!("Sealed the shares of {count} keys with the new sealing key.")
-            });
+        let source = match &config.sealing_key {
+            SealingKeySource::File(path) => format!("the file {path:?}"),
+            SealingKeySource::Credential(name) => format!("the credential {name:?}"),
+            SealingKeySource::Command(command) => format!("{:?}", describe_program(command)),
+        };
+        let text = match key_count {
+            Some(count) => format!("Sealed the shares of {count} keys with the key from {source}."),
+            None => format!("The data directory is already sealed with the key from {source}."),
+        };
         context.output.print_result(&json!({ "resealed_key_count": key_count }), text)
     }
 }
