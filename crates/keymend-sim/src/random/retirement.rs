@@ -106,3 +106,56 @@ impl Simulation {
         self.statuses.iter().map(|(node_id, (_, status))| (*node_id, status.clone())).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keymend_crypto::Scheme;
+    use keymend_protocol::message::Message;
+    use keymend_protocol::settle::{SettleMessage, Step};
+
+    use super::*;
+    use crate::random::profile::Profile;
+    use crate::{ClusterOptions, TraceLevel, Verdict};
+
+    /// T8: the retirement needs `--accept-key-loss`, because 3 replaced nodes and one that has
+    /// repaired a dropped creation can share an unknown key with the dead node.
+    #[test]
+    fn dropped_creation_counts_as_damage_for_a_retirement() {
+        let mut rng = rand::SeedableRng::seed_from_u64(0);
+        let mut profile = Profile::generate(&mut rng);
+        profile.options =
+            ClusterOptions { node_count: 9, zone_count: 9, ..ClusterOptions::default() };
+        let mut simulation = Simulation::from_profile(profile, rng, TraceLevel::Off);
+        simulation.run_for(Duration::from_secs(1)).unwrap();
+        let request = simulation.cluster.create_key_request(Scheme::Ed25519);
+        let layout = simulation.cluster.get_cluster_state().get_newest_layout().unwrap();
+        let holders = layout.select_holders(request.derive_seed());
+        let [coordinator, dropping, dead, ..] = holders;
+        simulation.cluster.set_frame_hook(move |_, recipient, frame| match &frame.message {
+            Message::Settle(SettleMessage { step: Step::Store(_), .. })
+                if recipient == dropping =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Deliver,
+        });
+        simulation.send_request([coordinator].into_iter().collect(), request);
+        simulation.run_for(Duration::from_millis(20)).unwrap();
+        simulation.cluster.clear_frame_hook();
+        simulation.checker.record_loss(&simulation.cluster, dead, None);
+        simulation.cluster.destroy_node(dead);
+        simulation.dead_nodes.insert(dead);
+        simulation.drop_prepared_creations([dropping].into_iter().collect());
+        let others = (1..=9).map(NodeId).filter(|node_id| !holders.contains(node_id));
+        for node_id in others.take(3) {
+            simulation.checker.record_loss(&simulation.cluster, node_id, None);
+            simulation.cluster.replace_node(node_id);
+        }
+        simulation.run_for(Duration::from_secs(5)).unwrap();
+        simulation.drain_node(dead);
+        simulation.run_for(Duration::from_secs(20)).unwrap();
+        simulation.retire_layouts();
+        assert_eq!(simulation.cluster.get_cluster_state().get_active_layouts().count(), 2);
+        simulation.check_healed_cluster().unwrap();
+    }
+}
