@@ -8,7 +8,8 @@
 The simulator had replaced 2 of them and restored one. From the fourth it had erased a prepared creation, to imitate its timeout. That node repaired the creation later, which it cannot
 tell from running on an old backup. The guard was right, and the simulated operator did not count the erasure as damage, so it never passed `--accept-key-loss`.
 
-**Decision.** The erasure counts as damage. No check changed, and the seed passes at its commit with that line.
+**Decision.** The erasure counts as damage. No check changed, and the seed passes at its commit with that line. A model tester read the change.
+A real node whose prepared share times out, and which repairs it later, also counts as outdated until it has heard all peers, so the same refusal can happen in production.
 
 **Not changed.** A holder does not count itself among the 3 that lack a creation, so 3 such holders beside a dead one say `blocked`, while the holder of the share says `abandoned`.
 That delays nothing, and counting itself would let a blank node call a key abandoned on the word of 2 corrupt holders.

@@ -19,6 +19,12 @@
 //! # }
 //! ```
 
+// These precede the macro below, because they use the `ensure!` of anyhow.
+pub mod audit;
+pub mod backup;
+pub mod import;
+pub mod table_file;
+
 /// Returns `Err($error.into())` unless `$condition` holds.
 macro_rules! ensure {
     ($condition:expr, $error:expr $(,)?) => {
@@ -34,6 +40,8 @@ mod checks;
 pub mod cluster_status;
 pub mod description;
 mod error;
+mod job;
+pub mod key_listing;
 mod operator_key;
 pub mod refresh;
 mod refusal;
@@ -46,7 +54,12 @@ pub mod state_download;
 mod test_support;
 pub mod text;
 
+use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
+
+use keymend_crypto::identity::PublicKey;
+use keymend_types::Namespace;
+use keymend_types::cluster::{ClusterState, Permission};
 
 pub use self::adoptions::Adoptions;
 pub use self::checks::{
@@ -54,11 +67,27 @@ pub use self::checks::{
     find_replaced_client, plan_change, plan_proposal,
 };
 pub use self::error::{Error, Result, SubmitError};
+pub use self::job::{Observer, Outcome, Progress};
 pub use self::operator_key::OperatorKey;
 pub use self::refusal::{FencingRisk, MissingKnowledge, Refusal, UPDATE_HINT};
 pub use self::report::{ChangeReport, get_new_operators};
 pub use self::session::{Delivery, Session, SessionOptions, copy_genesis};
 pub use self::snapshot::ClusterSnapshot;
+
+/// The namespace of a key for which none is given.
+pub const DEFAULT_NAMESPACE: &str = "default";
+
+/// Returns the namespaces in which the client with `client_key` has `permission`, or just `None` for all.
+pub fn list_granted_scopes(
+    state: &ClusterState,
+    client_key: PublicKey,
+    permission: Permission,
+) -> BTreeSet<Option<Namespace>> {
+    let grants = state.get_clients().get(&client_key).into_iter().flat_map(|record| &record.grants);
+    let granted = grants.filter(|grant| grant.permission == permission);
+    let scopes: BTreeSet<_> = granted.map(|grant| grant.namespace).collect();
+    if scopes.contains(&None) { [None].into() } else { scopes }
+}
 
 /// Returns the milliseconds since the Unix epoch.
 pub fn get_unix_time_ms() -> u64 {

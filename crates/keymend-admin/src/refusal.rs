@@ -23,6 +23,10 @@ pub const UPDATE_HINT: &str =
 #[non_exhaustive]
 #[allow(missing_docs, reason = "the message documents each variant")]
 pub enum Refusal {
+    // A check of an import, a backup or an audit log.
+    #[error("{0}")]
+    Job(String),
+
     // The encoding, the approvals and the expiry.
     #[error(transparent)]
     InvalidChange(#[from] ChangeError),

@@ -1,6 +1,5 @@
 //! The options that all commands share, and the connections that result from them.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -13,8 +12,7 @@ use keymend_api::{ClusterFile, read_key_file};
 use keymend_client::{Client, ClientOptions};
 use keymend_crypto::identity::SigningKey;
 use keymend_node::LogQueue;
-use keymend_protocol::Namespace;
-use keymend_protocol::cluster::{ClusterState, Permission};
+use keymend_protocol::cluster::ClusterState;
 use keymend_testbed::{CLIENT_KEY_FILE_NAME, CLUSTER_FILE_NAME};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -87,20 +85,6 @@ impl Context {
         // Only the commands that have this option look for waiting hosts.
         session.overrides.skip_host_check = true;
         Ok(session)
-    }
-
-    /// Returns the namespaces in which `client` has `permission`, or just `None` for all.
-    pub fn list_granted_scopes(
-        &self,
-        client: &Client,
-        permission: Permission,
-    ) -> Result<BTreeSet<Option<Namespace>>> {
-        let state = client.get_cluster_state();
-        let record = state.get_clients().get(&self.load_client_key()?.get_public_key());
-        let grants = record.into_iter().flat_map(|record| &record.grants);
-        let granted = grants.filter(|grant| grant.permission == permission);
-        let scopes: BTreeSet<_> = granted.map(|grant| grant.namespace).collect();
-        Ok(if scopes.contains(&None) { [None].into() } else { scopes })
     }
 
     /// Returns the SDK's options.

@@ -9,11 +9,9 @@ mod commands;
 mod context;
 mod failure;
 mod interruption;
-mod key_listing;
 mod output;
 mod parsers;
 mod private_key;
-mod table_file;
 
 use std::env;
 use std::process::ExitCode;

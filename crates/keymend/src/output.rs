@@ -9,6 +9,7 @@ use clap::Args;
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 pub use keymend_admin::text::{format_list, format_variant};
+use keymend_admin::{Observer, Outcome, Progress};
 use serde::Serialize;
 
 /// The format of results.
@@ -28,6 +29,15 @@ impl Output {
     /// Prints `value` as JSON, or else `text`.
     pub fn print_result(self, value: &impl Serialize, text: impl Display) -> Result<()> {
         self.write_result(&mut io::stdout().lock(), value, text)
+    }
+
+    /// Prints the report of `outcome`, as JSON or with `format_report`, and returns its result.
+    pub fn print_outcome<T: Serialize>(
+        self,
+        Outcome { report, result }: Outcome<T>,
+        format_report: impl FnOnce(&T) -> String,
+    ) -> Result<()> {
+        self.print_result(&report, format_report(&report)).and(result)
     }
 
     /// Writes `value` as JSON, or else `text`, for callers that buffer many results.
@@ -69,6 +79,24 @@ impl Output {
     pub fn start_counter(self, label: &'static str) -> ProgressBar {
         let style = ProgressStyle::with_template("{prefix:>14} {human_pos}");
         self.start_progress(label, 0).with_style(style.expect("the template is valid"))
+    }
+}
+
+impl Observer for Output {
+    fn start_stage(&self, label: &'static str, item_count: Option<usize>) -> Progress {
+        let bar = match item_count {
+            Some(item_count) => self.start_progress(label, item_count),
+            None => self.start_counter(label),
+        };
+        Box::new(move |count| bar.inc(count as u64))
+    }
+
+    fn report_warning(&self, text: &str) {
+        print_diagnostic(format_args!("warning: {text}"));
+    }
+
+    fn report_note(&self, text: &str) {
+        self.print_note(text);
     }
 }
 

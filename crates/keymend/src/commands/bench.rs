@@ -18,9 +18,9 @@ use tokio::sync::mpsc;
 
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::key_listing::list_keys;
 use crate::output::format_fields;
 use crate::parsers::{parse_duration, parse_rate};
+use keymend_admin::key_listing::list_keys;
 
 /// Bounds the records that are kept in memory until the load ends.
 const MAX_RETAINED_BYTES: f64 = 16e9;

@@ -9,10 +9,10 @@ use keymend_api::ClusterFile;
 use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, KeyStatus, Record, SignedChange};
 
-use super::backup::archive::{OMISSION_FILE_NAME, read_json};
 use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::failure::Failure;
+use keymend_admin::backup::{OMISSION_FILE_NAME, read_json};
 
 /// Selects a change that a rotation omitted.
 #[derive(Debug, Args)]

@@ -25,7 +25,7 @@ use super::transaction::TransactionArguments;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::parse_request_id;
-use crate::table_file::{Row, Schema, read_table};
+use keymend_admin::table_file::{Row, Schema, read_table};
 
 const BATCH_SCHEMA: Schema = Schema {
     required: &["key_id"],

@@ -1,15 +1,7 @@
 //! `keymend backup`.
 
-pub mod archive;
-pub mod carryover;
-mod coverage;
-mod export;
-mod node_state;
-mod receipt;
 mod restore;
-mod selection;
 mod status;
-mod target;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -17,15 +9,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use keymend_api::write_key_file;
+use keymend_admin::backup::{Archive, ExportReport, VerifyReport, export_archive, verify_archive};
+use keymend_api::{read_key_file, write_key_file};
 use keymend_crypto::identity::SigningKey;
 use keymend_types::Namespace;
 use keymend_types::transfer::{RecoveryKey, RecoveryPublicKey, RecoverySet};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde_json::json;
 
-pub(super) use self::coverage::ArchivedDealings;
 use crate::approval::ApprovalArguments;
 use crate::context::Context;
 use crate::parsers::parse_duration;
@@ -42,9 +35,9 @@ pub enum Command {
     /// End all exports. Existing archives stay usable
     Disable(ApprovalArguments),
     /// Add the keys that an archive lacks
-    Export(export::Arguments),
+    Export(ArchiveArguments),
     /// As a custodian, offline: check the own part of every key, and write a receipt
-    Verify(receipt::Arguments),
+    Verify(CustodianArguments),
     /// Count the cluster's keys that an archive does not cover
     Status(status::Arguments),
     /// Bring archived keys back into their cluster, or into a new one
@@ -65,6 +58,34 @@ pub struct EnableArguments {
     waiting_period: Duration,
     #[command(flatten)]
     approval: ApprovalArguments,
+}
+
+#[derive(Debug, Args)]
+pub struct ArchiveArguments {
+    /// The archive directory
+    #[arg(long, value_name = "DIRECTORY")]
+    archive: PathBuf,
+}
+
+/// An archive, and the key of one of its custodians.
+#[derive(Debug, Args)]
+#[group(id = "custodian")]
+pub struct CustodianArguments {
+    #[command(flatten)]
+    archive: ArchiveArguments,
+    /// The private key from `backup keygen`
+    #[arg(long, value_name = "FILE")]
+    recovery_key: PathBuf,
+}
+
+impl CustodianArguments {
+    fn open_files(&self) -> Result<(Archive, RecoveryKey)> {
+        set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+        Ok((
+            Archive::open(&self.archive.archive)?,
+            RecoveryKey::new(read_key_file(&self.recovery_key)?),
+        ))
+    }
 }
 
 impl Command {
@@ -91,10 +112,37 @@ impl Command {
                 approve_set(approval, set)
             }
             Self::Disable(approval) => approve_set(approval, RecoverySet::default()),
-            Self::Export(arguments) => context.run_until_interrupted(arguments.run(context)),
-            Self::Verify(arguments) => arguments.run(context),
+            Self::Export(ArchiveArguments { archive }) => context.run_until_interrupted(async {
+                let (client, client_key) =
+                    (context.create_client()?, context.load_client_key()?.get_public_key());
+                let outcome =
+                    export_archive(&client, client_key, &archive, &context.output).await?;
+                context.output.print_outcome(outcome, format_export_report)
+            }),
+            Self::Verify(custodian) => {
+                let (archive, key) = custodian.open_files()?;
+                let outcome = verify_archive(&archive, &key, &context.output)?;
+                context.output.print_outcome(outcome, format_verify_report)
+            }
             Self::Status(arguments) => context.run_until_interrupted(arguments.run(context)),
             Self::Restore(command) => command.run(context),
         }
     }
+}
+
+fn format_export_report(report: &ExportReport) -> String {
+    let ExportReport { exported_count, archived_count, key_count, .. } = report;
+    format!(
+        "Exported {exported_count} keys. The archive has {archived_count} of the {key_count} keys \
+         that this client may export."
+    )
+}
+
+fn format_verify_report(report: &VerifyReport) -> String {
+    let VerifyReport { cluster_id, custodian, key_count, receipt, .. } = report;
+    format!(
+        "Custodian {custodian} has checked {key_count} keys of cluster {cluster_id}, and found {} \
+         invalid dealings. Copy {receipt:?} into the other copies of the archive.",
+        report.invalid_dealings.len()
+    )
 }

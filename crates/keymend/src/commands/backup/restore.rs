@@ -1,32 +1,21 @@
-//! `keymend backup restore`: an import whose dealers are 3 custodians (X3).
+//! `keymend backup restore`.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use anyhow::{Context as _, Result, anyhow, ensure};
+use anyhow::Result;
 use clap::{Args, Subcommand};
-use keymend_crypto::Quorum;
-use keymend_crypto::transfer::{combine_backup, encode_identifier};
-use keymend_types::cluster::{Annotation, Change, ClusterState, KeyStatus, Record, SignedChange};
-use keymend_types::key::{CertifiedRecord, KeyRecord};
-use keymend_types::transfer::{ImportEntry, RestoreDisabling};
-use keymend_types::{ClusterId, KeyId, Namespace};
-use rayon::prelude::*;
+use keymend_admin::Outcome;
+use keymend_admin::backup::{
+    Archive, RestoreScope, deal_archived_keys, open_restore, propose_enabling, propose_restore,
+};
+use keymend_admin::import::Plan;
+use keymend_types::{ClusterId, Namespace};
 
-use super::archive::{Archive, ArchiveArguments, ArchivedKey, OMISSION_FILE_NAME};
-use super::carryover::RestrictionIndex;
-use super::coverage::{Coverage, CoveredKey};
-use super::receipt;
-use super::selection::Selection;
-use super::target::{EntryChecker, list_target_seeds};
+use super::{ArchiveArguments, CustodianArguments};
 use crate::approval::ApprovalArguments;
-use crate::commands::import::deal::DealingArguments;
-use crate::commands::import::inventory::{Condition, Inventory};
-use crate::commands::import::plan::{Plan, PlanArguments};
-use crate::commands::import::propose::ProposalArguments;
-use crate::commands::import::{run, session};
+use crate::commands::import::{
+    DealingArguments, PlanArguments, ProposalArguments, RunArguments, format_deal_report,
+    format_open_report,
+};
 use crate::context::Context;
-use crate::failure::Failure;
-use crate::output::{format_list, print_diagnostic};
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -42,12 +31,12 @@ pub enum Command {
     /// On the machines of 3 custodians, offline: deal the own share of each key to its holders
     Deal {
         #[command(flatten)]
-        custodian: receipt::Arguments,
+        custodian: CustodianArguments,
         #[command(flatten)]
         dealing: DealingArguments,
     },
     /// Send the dealings to the holders, and sign a challenge with every enabled key
-    Run(run::Arguments),
+    Run(RunArguments),
     /// Enable the arrived keys that only the restore has disabled, after a review of the clients and policies
     Enable {
         #[command(flatten)]
@@ -74,343 +63,43 @@ pub struct ProposeArguments {
 
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
+        let output = &context.output;
         match self {
             Self::Propose(arguments) => context.run_until_interrupted(arguments.run(context)),
-            Self::Open { archive, file } => {
-                context.run_until_interrupted(open_restore(context, &archive, &file))
+            Self::Open { archive, file } => context.run_until_interrupted(async {
+                let (plan, archive) = (Plan::load(&file.plan)?, Archive::open(&archive.archive)?);
+                let client = context.create_client()?;
+                let outcome = open_restore(&client, &archive, plan, &file.plan, output).await?;
+                output.print_outcome(outcome, format_open_report)
+            }),
+            Self::Deal { custodian, dealing } => {
+                let (archive, key) = custodian.open_files()?;
+                let outcome = deal_archived_keys(&archive, &key, &dealing.into_options(), output)?;
+                output.print_outcome(outcome, format_deal_report)
             }
-            Self::Deal { custodian, dealing } => deal_archived_keys(context, &custodian, &dealing),
             Self::Run(arguments) => context.run_until_interrupted(arguments.run(context)),
-            Self::Enable { file, approval } => {
-                context.run_until_interrupted(enable_keys(context, &file.load_plan()?, &approval))
-            }
+            Self::Enable { file, approval } => context.run_until_interrupted(async {
+                let (plan, session) =
+                    (Plan::load(&file.plan)?, approval.open_session(context).await?);
+                let Outcome { report: records, result } =
+                    propose_enabling(&session, &plan, approval.is_proposal(), output)?;
+                approval
+                    .apply_change(context, &session, session.build_change(records))
+                    .await
+                    .and(result)
+            }),
         }
     }
 }
 
 impl ProposeArguments {
     async fn run(self, context: &Context) -> Result<()> {
-        let archive = self.archive.open_archive()?;
+        let archive = Archive::open(&self.archive.archive)?;
         let session = self.proposal.approval.open_session(context).await?;
-        let state = session.get_state();
-        check_archived_omissions(&archive, &session.get_restricted_state())?;
-        let selection = self.select_keys(context, &archive, &state).await?;
-        let Selection {
-            entries,
-            details,
-            records,
-            remarks,
-            intact_count,
-            destroyed_count,
-            conflicts,
-            ..
-        } = selection;
-        remarks.print_warnings();
-        conflicts.iter().for_each(|conflict| print_diagnostic(format_args!("warning: {conflict}")));
-        let check_conflicts = || {
-            let message =
-                "the restrictions of the archive and the cluster conflict; see the warnings";
-            ensure!(conflicts.is_empty(), Failure::Incomplete(message.into()));
-            Ok(())
-        };
-        if entries.is_empty() && !records.is_empty() {
-            context.output.print_note("No key needs a plan, so the change only restricts keys.");
-            self.proposal
-                .approval
-                .apply_change(context, &session, session.build_change(records))
-                .await?;
-            return remarks.require_completeness().and_then(|()| check_conflicts());
-        }
-        if entries.is_empty() {
-            remarks.require_completeness()?;
-            check_conflicts()?;
-        }
-        let counts = format!("{intact_count} are intact, and {destroyed_count} destroyed");
-        let message = format!("the cluster lists every archived key: {counts}");
-        ensure!(!entries.is_empty(), Failure::Refused(message));
-        let note =
-            format!("The plan has {} archived keys. Of the others, {counts}.", entries.len());
-        context.output.print_note(note);
-        let custodians = archive.header.recovery_set.custodians.iter();
-        let dealers = custodians.map(|custodian| custodian.signing_key).collect();
-        let mut plan = self.proposal.build_plan(context, &state, (entries, details), dealers)?;
-        (plan.import.is_restore, plan.remarks) = (true, remarks);
-        self.proposal.propose_plan(context, &session, plan, records).await?;
-        check_conflicts()
+        let (client, terms) = (context.create_client()?, self.proposal.build_terms(context)?);
+        let scope = RestoreScope { from_cluster: self.from_cluster, namespaces: self.namespace };
+        let Outcome { report, result } =
+            propose_restore(&session, &client, &archive, &scope, terms, &context.output).await?;
+        self.proposal.apply_proposal(context, &session, report).await.and(result)
     }
-
-    async fn select_keys(
-        &self,
-        context: &Context,
-        archive: &Archive,
-        state: &ClusterState,
-    ) -> Result<Selection> {
-        let (cluster_id, archived_id) = (state.get_cluster_id(), archive.header.cluster_id);
-        let message = format!(
-            "the archive belongs to cluster_id {archived_id}; confirm that with --from-cluster"
-        );
-        ensure!(self.from_cluster.unwrap_or(cluster_id) == archived_id, Failure::Refused(message));
-        let old_state = load_old_state(archive, state)?;
-        let mut coverage = Coverage::read_with_records(archive, &old_state, context.output)?;
-        let keys: Vec<_> = coverage.keys.values().map(|covered| &covered.key).collect();
-        for namespace in &self.namespace {
-            let message = format!("the archive has no key in --namespace {namespace}");
-            let is_archived = keys.iter().any(|key| key.record.descriptor.namespace == *namespace);
-            ensure!(is_archived, Failure::Refused(message));
-        }
-        let is_selected = |key: &&CertifiedRecord| {
-            self.namespace.is_empty() || self.namespace.contains(&key.record.descriptor.namespace)
-        };
-        let (all_keys, keys) = (&keys, Vec::from_iter(keys.iter().copied().filter(is_selected)));
-        let seeds =
-            keys.iter().flat_map(|key| list_target_seeds(&key.record, archived_id == cluster_id));
-        let seeds = seeds.chain(coverage.unusable_keys.keys().map(|key_id| key_id.get_seed()));
-        let inventory =
-            Inventory::collect_keys(context, &context.create_client()?, seeds, true).await?;
-        let mut selection =
-            Selection::select_keys((&keys, all_keys), (&old_state, state), &inventory)?;
-        (coverage.unusable_keys)
-            .retain(|key_id, _| inventory.get_condition(state, key_id) != Condition::Intact);
-        selection.remarks.omissions.extend(coverage.list_gaps());
-        Ok(selection)
-    }
-}
-
-/// Returns the newest known state of the archive's cluster. `state` is that of the restoring cluster.
-pub(super) fn load_old_state(archive: &Archive, state: &ClusterState) -> Result<ClusterState> {
-    let archived_state = archive.load_state()?;
-    if archive.header.cluster_id != state.get_cluster_id() {
-        return Ok(archived_state);
-    }
-    // P10: a cluster that was rebuilt from an older cluster file lacks destructions and revocations.
-    let missing = state.clone().merge_changes(&archived_state.list_stored_changes()).accepted;
-    let missing: Vec<_> = missing.iter().filter(|signed| !is_dispensable(signed, state)).collect();
-    let message = format!(
-        "the cluster lacks changes that the archive's cluster.json has: {}. Run `keymend cluster \
-         sync` with a copy of that file or, if they were discarded, replace it with the cluster's",
-        format_list(missing.iter().map(|signed| signed.compute_digest()))
-    );
-    ensure!(missing.is_empty(), Failure::Refused(message));
-    Ok(state.clone())
-}
-
-/// T6: the archive can have outlived all nodes that enforced an omitted change. `enforced` has theirs.
-fn check_archived_omissions(archive: &Archive, enforced: &ClusterState) -> Result<()> {
-    let archived = enforced.replace_omissions(&archive.load_state()?.list_stored_changes());
-    let digests = archived.list_omitted_changes().map(|(digest, _)| digest);
-    let missing: Vec<_> = digests.filter(|digest| !enforced.is_omission_known(digest)).collect();
-    let message = format!(
-        "the archive has omitted changes that no reachable node enforces: {}. Run `keymend operator \
-         adopt DIGEST --from-file {:?}`, or `operator lift`, for each",
-        format_list(&missing),
-        archive.directory.join(OMISSION_FILE_NAME)
-    );
-    ensure!(missing.is_empty(), Failure::Refused(message));
-    Ok(())
-}
-
-/// Returns whether a restore is as safe and as complete without `signed`, which `state` lacks.
-fn is_dispensable(signed: &SignedChange, state: &ClusterState) -> bool {
-    let Ok(Change::Records { records, .. }) = signed.parse_body() else { return signed.is_entry() };
-    records.iter().all(|record| match record {
-        // Otherwise it cancels a destruction.
-        Record::KeyStatus(key) => {
-            key.status == KeyStatus::Enabled
-                && state.get_key_status(&key.key_id) <= KeyStatus::Disabled
-        }
-        Record::OperatorName(_) | Record::Lift(_) => true,
-        _ => false,
-    })
-}
-
-/// Returns the source of `entry` among archived `keys` with its public key. If none passes the
-/// custodians' check, returns one anyway, so that they report the reason.
-fn select_source<T>(
-    checker: &EntryChecker,
-    entry: &ImportEntry,
-    keys: impl IntoIterator<Item = T>,
-    get_key: impl Fn(&T) -> &CertifiedRecord,
-) -> Option<T> {
-    keys.into_iter().max_by_key(|archived| {
-        let key = get_key(archived);
-        (checker.check_entry(key, entry).is_ok(), key.record.key_id)
-    })
-}
-
-async fn open_restore(
-    context: &Context,
-    archive: &ArchiveArguments,
-    file: &PlanArguments,
-) -> Result<()> {
-    let (mut plan, archive) = (file.load_plan()?, archive.open_archive()?);
-    let client = session::connect_client(context).await?;
-    let state = client.get_cluster_state();
-    let old_state = load_old_state(&archive, &state)?;
-    let mut sources = BTreeMap::<_, Vec<CoveredKey>>::new();
-    for covered in
-        Coverage::read_with_records(&archive, &old_state, context.output)?.keys.into_values()
-    {
-        sources.entry(covered.key.record.descriptor.public_key).or_default().push(covered);
-    }
-    let checker = EntryChecker::new(&old_state, &state);
-    for (entry, details) in plan.entries.iter().zip(&mut plan.details) {
-        let keys = sources.get(&entry.descriptor.public_key).into_iter().flatten();
-        let source = select_source(&checker, entry, keys, |covered| &covered.key);
-        details.archived = source.map(|covered| covered.dealings.clone());
-    }
-    session::open_import(context, &client, file, plan).await
-}
-
-/// P10: ends only the holds of `plan`, and only for the keys that have arrived.
-async fn enable_keys(context: &Context, plan: &Plan, approval: &ApprovalArguments) -> Result<()> {
-    let session = approval.open_session(context).await?;
-    let (state, import_id) = (session.get_state(), plan.import.compute_id());
-    let disablings = state.list_restore_disablings();
-    let (mut records, mut unfinished, mut disabled) = (Vec::new(), Vec::new(), Vec::new());
-    let keys = plan.entries.iter().zip(&plan.details);
-    let (index, mut restricted) = (RestrictionIndex::new(&state), Vec::new());
-    let (mut enabled_ids, mut duplicate_ids) = (BTreeSet::new(), BTreeSet::new());
-    for (entry, details) in keys.filter(|(_, details)| details.awaits_enabling) {
-        let key_id = &entry.key_id;
-        if !disablings
-            .get(key_id)
-            .is_some_and(|disabling| disabling.import_ids.contains(&import_id))
-        {
-            if state.get_key_status(key_id) != KeyStatus::Enabled {
-                disabled.push(key_id);
-            }
-        } else if let Some(other) = index.find_restricted_duplicate(&state, plan, entry) {
-            restricted.push(format!("{key_id} (key_id {other})"));
-        } else if details.is_finished {
-            records.push(state.propose_key_status(*key_id, KeyStatus::Enabled));
-            enabled_ids.insert(*key_id);
-            let duplicates = plan.remarks.duplicates.get(key_id).into_iter().flatten();
-            duplicate_ids.extend(duplicates.map(|(other, _)| *other));
-        } else {
-            unfinished.push(key_id);
-        }
-    }
-    // These records repeat a status, so that a later disabling of a duplicate outdates the proposal.
-    for &key_id in duplicate_ids.difference(&enabled_ids).filter(|_| approval.is_proposal()) {
-        if state.get_key_status(&key_id) == KeyStatus::Enabled {
-            records.push(state.propose_key_status(key_id, KeyStatus::Enabled));
-        } else if disablings.get(&key_id).is_some_and(|disabling| disabling.is_hold) {
-            records.extend(state.find_status_record(&key_id).map(Record::KeyStatus));
-        }
-    }
-    if !duplicate_ids.is_empty() {
-        let hash = session.get_restricted_state().hash_restrictions();
-        records.push(Record::Annotation(Annotation::ExpectedRestrictions(hash)));
-    }
-    warn_of_earlier_restores(plan, &disablings);
-    if !disabled.is_empty() {
-        let key_ids = format_list(&disabled);
-        print_diagnostic(format_args!(
-            "warning: these keys stay as a later change or plan has set them: {key_ids}"
-        ));
-    }
-    let mut message = format!(
-        "{} keys had not arrived at the last `restore run` with this plan file, and stay disabled: {}",
-        unfinished.len(),
-        format_list(&unfinished)
-    );
-    if unfinished.is_empty() {
-        message =
-            "no key is disabled only by this restore; `keymend unfreeze` lifts a freeze".into();
-    }
-    if !restricted.is_empty() {
-        let arrivals = (!unfinished.is_empty()).then(|| format!(". {message}"));
-        message = format!(
-            "these keys stay disabled and need a new plan, because another key with their public key \
-             has been restricted since the proposal: {}{}",
-            format_list(&restricted),
-            arrivals.unwrap_or_default()
-        );
-    }
-    ensure!(!records.is_empty(), Failure::Refused(message));
-    approval.apply_change(context, &session, session.build_change(records)).await?;
-    ensure!(unfinished.is_empty() && restricted.is_empty(), Failure::Incomplete(message));
-    Ok(())
-}
-
-/// Names the other restores whose disablings `plan` has not taken over, because they can be restrictions.
-fn warn_of_earlier_restores(plan: &Plan, disablings: &BTreeMap<KeyId, RestoreDisabling>) {
-    let import_id = plan.import.compute_id();
-    let (mut key_ids, mut import_ids) = (Vec::new(), BTreeSet::new());
-    for (entry, details) in plan.entries.iter().zip(&plan.details) {
-        if let Some(disabling) = disablings.get(&entry.key_id)
-            && !details.awaits_enabling
-            && !disabling.is_hold
-            && !disabling.import_ids.contains(&import_id)
-        {
-            key_ids.push(entry.key_id);
-            import_ids.extend(disabling.import_ids.iter().copied());
-        }
-    }
-    if !key_ids.is_empty() {
-        print_diagnostic(format_args!(
-            "warning: the earlier restores with import_id {} keep these keys disabled: {}. \
-             `restore run` and `restore enable` with their plan files enable those that the \
-             operators have not restricted",
-            format_list(import_ids),
-            format_list(key_ids)
-        ));
-    }
-}
-
-/// The custodian's share of a key is one point of a polynomial that exists for this archive only.
-fn deal_archived_keys(
-    context: &Context,
-    custodian: &receipt::Arguments,
-    dealing: &DealingArguments,
-) -> Result<()> {
-    let (archive, index, key) = custodian.open_archive()?;
-    let verified = dealing.verify_plan(key.get_signing_key())?;
-    ensure!(verified.plan.import.is_restore, Failure::Refused("the plan is not a restore".into()));
-    let old_state = load_old_state(&archive, &verified.state)?;
-    let checker = EntryChecker::new(&old_state, &verified.state);
-    let mut selections = BTreeMap::<_, Vec<_>>::new();
-    for (entry, details) in verified.plan.list_unfinished_entries() {
-        if let Some(selected) = &details.archived {
-            selections.entry(&selected.segment_id).or_default().push((entry, selected.holders));
-        }
-    }
-    let compute_share = |archived: &ArchivedKey, entry: &ImportEntry, holders: Quorum| {
-        checker.check_entry(&archived.key, entry)?;
-        let KeyRecord { key_id, descriptor, .. } = &*archived.key.record;
-        if descriptor.get_name() != entry.descriptor.get_name() {
-            print_diagnostic(format_args!(
-                "warning: the plan changes the name of archived key_id {key_id}"
-            ));
-        }
-        let [first, second, third] = holders.get_indexes().map(|holder| {
-            let (record, set_id) = (&archived.key.record, archive.header.recovery_set_id);
-            archived.dealings[holder.to_offset()].decrypt_sub_share(
-                record,
-                set_id,
-                holder,
-                (index, &key),
-            )
-        });
-        anyhow::Ok(combine_backup(holders, &[first?, second?, third?])?)
-    };
-    let decrypt_segment = |segment_id, keys: Vec<ArchivedKey>| -> Vec<_> {
-        let mut sources = BTreeMap::<_, Vec<_>>::new();
-        for archived in &keys {
-            sources.entry(archived.key.record.descriptor.public_key).or_default().push(archived);
-        }
-        let decrypt_key = |(entry, holders): &(&ImportEntry, Quorum)| {
-            let keys = sources.get(&entry.descriptor.public_key)?;
-            let archived = select_source(&checker, entry, keys, |archived| &archived.key)?;
-            Some((entry.key_id, compute_share(archived, entry, *holders)))
-        };
-        selections.get(&segment_id).into_par_iter().flatten().filter_map(decrypt_key).collect()
-    };
-    let segments = archive.map_segments(context.output, "decrypting", decrypt_segment)?;
-    let shares: BTreeMap<_, _> = segments.results.into_iter().flatten().collect();
-    dealing.write_dealings(context, &verified, key.get_signing_key(), |entry| {
-        let share = shares.get(&entry.key_id).context("this copy of the archive lacks it")?;
-        let identifier = encode_identifier(entry.descriptor.scheme.get_curve(), index.get().into());
-        Ok((Some(identifier), share.as_ref().map_err(|error| anyhow!("{error}"))?.clone()))
-    })
 }

@@ -11,8 +11,8 @@ use keymend_protocol::key::{EffectiveStatus, KeyDetails, KeyName};
 
 use crate::context::Context;
 use crate::failure::Failure;
-use crate::key_listing::list_keys;
 use crate::output::format_variant;
+use keymend_admin::key_listing::list_keys;
 
 #[derive(Debug, Args)]
 pub struct Arguments {

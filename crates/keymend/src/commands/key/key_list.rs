@@ -10,7 +10,7 @@ use keymend_protocol::KeyId;
 
 use super::reference::{KeyReference, resolve_key_ids};
 use crate::context::Context;
-use crate::table_file::{Schema, parse_table};
+use keymend_admin::table_file::{Schema, parse_table};
 
 #[derive(Debug, Args)]
 #[group(id = "keys")]

@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use futures_util::{StreamExt, TryStreamExt, stream};
+pub use keymend_admin::DEFAULT_NAMESPACE;
 use keymend_admin::Session;
 use keymend_protocol::KeyId;
 use keymend_protocol::api::KeyPresence;
@@ -25,7 +26,6 @@ use crate::failure::Failure;
 use crate::parsers::parse_period;
 
 /// The namespace of keys and permissions for which none is given.
-pub const DEFAULT_NAMESPACE: &str = "default";
 const CONCURRENT_CHECK_COUNT: usize = 256;
 
 #[derive(Debug, Subcommand)]

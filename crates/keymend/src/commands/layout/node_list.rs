@@ -10,7 +10,7 @@ use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{ClusterState, NodeRecord, Record};
 
 use crate::parsers::{parse_address, parse_label, parse_node_id, parse_public_key};
-use crate::table_file::{Row, Schema, read_table};
+use keymend_admin::table_file::{Row, Schema, read_table};
 
 const SCHEMA: Schema = Schema {
     required: &["node_id", "zone", "peer_address", "api_address", "public_key"],

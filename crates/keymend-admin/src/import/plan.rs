@@ -3,12 +3,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
+use crate::get_unix_time_ms;
+use crate::text::format_timestamp;
 use anyhow::{Context as _, Result, anyhow, ensure};
-use clap::Args;
-use keymend_admin::get_unix_time_ms;
-use keymend_admin::text::format_timestamp;
 use keymend_api::{WriteMode, derive_public_key, write_file};
 use keymend_crypto::HOLDER_COUNT;
 use keymend_crypto::encryption::EncryptionKey;
@@ -20,35 +19,29 @@ use keymend_types::transfer::{
 use keymend_types::{ClusterId, ImportId, KeyId, Namespace, VERSION};
 use serde::{Deserialize, Serialize};
 
-use crate::commands::backup::ArchivedDealings;
-use crate::failure::Failure;
-use crate::output::print_diagnostic;
+use crate::backup::ArchivedDealings;
+use crate::{Error as AdminError, Observer, Refusal};
 
 /// The first release that wrote these files.
 const FIRST_RELEASE: &str = "0.2.0-alpha.2";
 /// Its files have the present encoding.
 const SECOND_RELEASE: &str = "0.2.0-alpha.3";
 
-#[derive(Debug, Args)]
-pub struct PlanArguments {
-    /// The plan file
-    #[arg(long, value_name = "FILE")]
-    pub plan: PathBuf,
-}
-
 /// What the dealers need to know.
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
+    /// What the operators approve.
     pub import: Import,
+    /// The keys.
     pub entries: Vec<ImportEntry>,
     /// One for each of `entries`.
-    pub details: Vec<EntryDetails>,
+    pub(crate) details: Vec<EntryDetails>,
     /// The cluster state when the import was last opened.
-    pub cluster: Option<PlanCluster>,
-    pub import_keys: Vec<SignedImportKey>,
+    pub(crate) cluster: Option<PlanCluster>,
+    pub(crate) import_keys: Vec<SignedImportKey>,
     /// Follows the other fields in the file, unless that is of [`FIRST_RELEASE`].
     #[serde(skip)]
-    pub remarks: Remarks,
+    pub(crate) remarks: Remarks,
 }
 
 /// A cluster state in the binary encoding of a plan. The log is among its changes.
@@ -82,11 +75,11 @@ pub struct Remarks {
 }
 
 impl Remarks {
-    pub fn print_warnings(&self) {
+    pub fn report_warnings(&self, observer: &dyn Observer) {
         let omissions =
             self.omissions.iter().map(|omission| format!("this needs a new plan: {omission}"));
         (self.warnings.iter().cloned().chain(omissions))
-            .for_each(|warning| print_diagnostic(format_args!("warning: {warning}")));
+            .for_each(|warning| observer.report_warning(&warning));
     }
 
     /// Fails if there is an omission.
@@ -96,7 +89,7 @@ impl Remarks {
              a new plan",
             self.omissions.len()
         );
-        ensure!(self.omissions.is_empty(), Failure::Incomplete(message));
+        ensure!(self.omissions.is_empty(), AdminError::Incomplete(message));
         Ok(())
     }
 }
@@ -114,31 +107,26 @@ pub struct EntryDetails {
     pub awaits_enabling: bool,
 }
 
-impl PlanArguments {
-    pub fn load_plan(&self) -> Result<Plan> {
-        let plan = read_binary_file(&self.plan, "plan", |release, body| match release {
+impl Plan {
+    /// Reads a plan file, and checks that its keys are those of its import.
+    pub fn load(path: &Path) -> Result<Self> {
+        let plan = read_binary_file(path, "plan", |release, body| match release {
             FIRST_RELEASE => decode_value(body),
             _ => decode_value(body).map(|(plan, remarks)| Plan { remarks, ..plan }),
         })?;
         ensure!(
             plan.entries.len() == plan.details.len()
                 && build_key_tree(&plan.entries).get_root() == plan.import.key_root,
-            "the keys in {:?} are not those of its import",
-            self.plan
+            "the keys in {path:?} are not those of its import"
         );
         Ok(plan)
     }
 
-    pub fn save_plan(&self, plan: &Plan, mode: WriteMode) -> Result<()> {
-        write_binary_file(&self.plan, "plan", &(plan, &plan.remarks), mode)
+    /// Writes a plan file atomically and durably.
+    pub fn save(&self, path: &Path, mode: WriteMode) -> Result<()> {
+        write_binary_file(path, "plan", &(self, &self.remarks), mode)
     }
 
-    pub fn remove_plan(&self) -> Result<()> {
-        fs::remove_file(&self.plan).with_context(|| format!("cannot remove {:?}", self.plan))
-    }
-}
-
-impl Plan {
     /// I1: checks that the operators of `state` have approved the import, and that it has not expired.
     pub fn check_approval(&self, state: &ClusterState) -> Result<()> {
         let (import_id, expires_at_ms) = (self.import.compute_id(), self.import.expires_at_ms);
@@ -149,11 +137,13 @@ impl Plan {
         } else {
             return Ok(());
         };
-        Err(Failure::Refused(format!("import_id {import_id} {problem}")).into())
+        Err(Refusal::Job(format!("import_id {import_id} {problem}")).into())
     }
 
     /// Returns the keys that the dealers must deal.
-    pub fn list_unfinished_entries(&self) -> impl Iterator<Item = (&ImportEntry, &EntryDetails)> {
+    pub(crate) fn list_unfinished_entries(
+        &self,
+    ) -> impl Iterator<Item = (&ImportEntry, &EntryDetails)> {
         self.entries.iter().zip(&self.details).filter(|(_, details)| !details.is_finished)
     }
 }

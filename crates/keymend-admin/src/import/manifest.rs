@@ -16,7 +16,7 @@ use keymend_types::key::{KeyAttributes, KeyDescriptor};
 use keymend_types::transfer::ImportEntry;
 
 use super::plan::{EntryDetails, describe_entry};
-use crate::commands::key::DEFAULT_NAMESPACE;
+use crate::DEFAULT_NAMESPACE;
 use crate::table_file::{Row, Schema, read_table};
 
 /// The version bytes of an xpub, an xprv, a tpub and a tprv.

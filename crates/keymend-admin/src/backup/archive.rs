@@ -6,7 +6,6 @@ use std::io::{BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
-use clap::Args;
 use keymend_api::{ClusterFile, KeyBody, WriteMode, write_file, write_file_with};
 use keymend_crypto::HOLDER_COUNT;
 use keymend_types::cluster::{ClusterState, SignedChange};
@@ -20,14 +19,14 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::node_state::list_all_omissions;
-use crate::failure::Failure;
-use crate::output::Output;
+use crate::{Error as AdminError, Observer};
 
 const FORMAT: u32 = 1;
 const HEADER_FILE_NAME: &str = "archive.json";
 const CLUSTER_FILE_NAME: &str = "cluster.json";
 const INDEX_FILE_NAME: &str = "index.json";
 const LOCK_FILE_NAME: &str = "export.lock";
+/// The file with the changes that rotations have omitted.
 pub const OMISSION_FILE_NAME: &str = "omitted-changes.json";
 const TIMESTAMP_FILE_NAME: &str = "timestamps.json";
 const SEGMENT_DIRECTORY_NAME: &str = "keys";
@@ -41,13 +40,6 @@ pub type SegmentId = String;
 /// The keys of each segment that an export has written or read.
 pub type Index = BTreeMap<SegmentId, Vec<KeyId>>;
 
-#[derive(Debug, Args)]
-pub struct ArchiveArguments {
-    /// The archive directory
-    #[arg(long, value_name = "DIRECTORY")]
-    archive: PathBuf,
-}
-
 #[derive(Serialize, Deserialize)]
 pub struct Header {
     format: u32,
@@ -56,9 +48,10 @@ pub struct Header {
     pub recovery_set: RecoverySet,
 }
 
+/// An archive directory.
 pub struct Archive {
-    pub directory: PathBuf,
-    pub header: Header,
+    pub(crate) directory: PathBuf,
+    pub(crate) header: Header,
 }
 
 /// A settled version of a key, with the dealing of each holder by share index.
@@ -74,9 +67,10 @@ pub struct Segments<T> {
     pub damaged: BTreeMap<SegmentId, anyhow::Error>,
 }
 
-impl ArchiveArguments {
-    pub fn open_archive(&self) -> Result<Archive> {
-        let (directory, path) = (self.archive.clone(), self.archive.join(HEADER_FILE_NAME));
+impl Archive {
+    /// Reads and checks the header.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let (directory, path) = (directory.to_owned(), directory.join(HEADER_FILE_NAME));
         let format = &read_json::<serde_json::Value>(&path)?["format"];
         ensure!(format == FORMAT, "{directory:?} has format {format}, which needs a later release");
         let header: Header = read_json(&path)?;
@@ -89,37 +83,34 @@ impl ArchiveArguments {
 
     /// Opens or creates the archive of `set`, and adds the changes of `state` to it. The returned file
     /// excludes other exports.
-    pub fn prepare_archive(
-        &self,
+    pub(crate) fn prepare_export(
+        directory: &Path,
         state: &ClusterState,
         set: &RecoverySet,
     ) -> Result<(Archive, File)> {
-        create_directory(&self.archive)?;
-        let lock = lock_file(&self.archive.join(LOCK_FILE_NAME))?;
+        create_directory(directory)?;
+        let lock = lock_file(&directory.join(LOCK_FILE_NAME))?;
         let (cluster_id, recovery_set_id) = (state.get_cluster_id(), set.compute_id());
-        let header_path = self.archive.join(HEADER_FILE_NAME);
+        let header_path = directory.join(HEADER_FILE_NAME);
         if !header_path.exists() {
             let header =
                 Header { format: FORMAT, cluster_id, recovery_set_id, recovery_set: set.clone() };
             write_json(&header_path, &header, WriteMode::CreatePublic)?;
         }
-        let archive = self.open_archive()?;
+        let archive = Self::open(directory)?;
         ensure!(
             (archive.header.cluster_id, archive.header.recovery_set_id)
                 == (cluster_id, recovery_set_id),
-            "{:?} belongs to another cluster or recovery set; export into a new directory",
-            self.archive
+            "{directory:?} belongs to another cluster or recovery set; export into a new directory"
         );
-        create_directory(&self.archive.join(SEGMENT_DIRECTORY_NAME))?;
+        create_directory(&directory.join(SEGMENT_DIRECTORY_NAME))?;
         archive.merge_state(state)?;
         Ok((archive, lock))
     }
-}
 
-impl Archive {
     /// Adds the changes of `state`, which the certificates of the archived keys need. The archive
     /// keeps those that a rotation omits.
-    pub fn merge_state(&self, state: &ClusterState) -> Result<()> {
+    pub(crate) fn merge_state(&self, state: &ClusterState) -> Result<()> {
         let path = self.directory.join(CLUSTER_FILE_NAME);
         let mut changes = state.list_stored_changes();
         let mut merged = state.clone();
@@ -144,7 +135,7 @@ impl Archive {
     }
 
     /// Returns the cluster state as of the last export, with the restrictions of omitted changes (T6).
-    pub fn load_state(&self) -> Result<ClusterState> {
+    pub(crate) fn load_state(&self) -> Result<ClusterState> {
         let state = ClusterFile::load_state(self.directory.join(CLUSTER_FILE_NAME))
             .context("the archive needs the newest cluster file of its cluster")?;
         ensure!(
@@ -165,29 +156,29 @@ impl Archive {
     }
 
     /// The archives of 0.2.0-alpha.2 have no index until their next export.
-    pub fn load_index(&self) -> Result<Index> {
+    pub(crate) fn load_index(&self) -> Result<Index> {
         self.read_optional_file(INDEX_FILE_NAME)
     }
 
-    pub fn save_index(&self, index: &Index) -> Result<()> {
+    pub(crate) fn save_index(&self, index: &Index) -> Result<()> {
         write_json(&self.directory.join(INDEX_FILE_NAME), index, WriteMode::ReplacePublic)
     }
 
-    pub fn get_segment_path(&self, segment_id: &SegmentId) -> PathBuf {
+    pub(crate) fn get_segment_path(&self, segment_id: &SegmentId) -> PathBuf {
         self.directory.join(SEGMENT_DIRECTORY_NAME).join(format!("{segment_id}{SEGMENT_SUFFIX}"))
     }
 
     /// Losing these only repeats a waiting period, so an unreadable file counts as empty.
-    pub fn load_timestamps(&self) -> Vec<RecoveryTimestamp> {
+    pub(crate) fn load_timestamps(&self) -> Vec<RecoveryTimestamp> {
         read_json(&self.directory.join(TIMESTAMP_FILE_NAME)).unwrap_or_default()
     }
 
-    pub fn save_timestamps(&self, timestamps: &[RecoveryTimestamp]) -> Result<()> {
+    pub(crate) fn save_timestamps(&self, timestamps: &[RecoveryTimestamp]) -> Result<()> {
         write_json(&self.directory.join(TIMESTAMP_FILE_NAME), &timestamps, WriteMode::ReplacePublic)
     }
 
     /// Adds `keys` atomically and durably.
-    pub fn write_segment(&self, keys: &[ArchivedKey<KeyBody>]) -> Result<SegmentId> {
+    pub(crate) fn write_segment(&self, keys: &[ArchivedKey<KeyBody>]) -> Result<SegmentId> {
         let mut text = Vec::new();
         for key in keys {
             serde_json::to_writer(&mut text, key)?;
@@ -200,9 +191,9 @@ impl Archive {
     }
 
     /// Applies `process_segment` to each segment that is not damaged, in parallel.
-    pub fn map_segments<T: Send>(
+    pub(crate) fn map_segments<T: Send>(
         &self,
-        output: Output,
+        observer: &dyn Observer,
         label: &'static str,
         process_segment: impl Fn(SegmentId, Vec<ArchivedKey>) -> T + Sync,
     ) -> Result<Segments<T>> {
@@ -216,13 +207,13 @@ impl Archive {
             let segment_id = name.strip_suffix(SEGMENT_SUFFIX).filter(|id| !id.starts_with('.'));
             segment_ids.extend(segment_id.map(String::from));
         }
-        let progress = output.start_progress(label, segment_ids.len());
+        let progress = observer.start_stage(label, Some(segment_ids.len()));
         let process_file = |segment_id: SegmentId| {
             let result = match read_segment(&self.get_segment_path(&segment_id), &segment_id) {
                 Ok(keys) => Either::Left(process_segment(segment_id, keys)),
                 Err(error) => Either::Right((segment_id, error)),
             };
-            progress.inc(1);
+            progress(1);
             result
         };
         let mut segments = Segments { results: Vec::new(), damaged: BTreeMap::new() };
@@ -240,7 +231,7 @@ fn lock_file(path: &Path) -> Result<File> {
     let file = File::create(path).with_context(|| format!("cannot write {path:?}"))?;
     match file.try_lock() {
         Err(TryLockError::WouldBlock) => {
-            bail!(Failure::Unavailable(format!("another export has locked {path:?}")))
+            bail!(AdminError::Unavailable(format!("another export has locked {path:?}")))
         }
         result => result.map(|()| file).with_context(|| format!("cannot lock {path:?}")),
     }
@@ -268,6 +259,7 @@ fn create_directory(path: &Path) -> Result<()> {
     create().with_context(|| format!("cannot create {path:?}"))
 }
 
+/// Reads a JSON file of an archive.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let file = File::open(path).with_context(|| format!("cannot read {path:?}"))?;
     serde_json::from_reader(BufReader::new(file)).with_context(|| format!("{path:?} is malformed"))

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::AuditCheckpoint;
-use keymend_protocol::cluster::ClusterState;
 use keymend_store::audit::Checkpoint;
+use keymend_types::cluster::ClusterState;
 use serde::Deserialize;
 
 use super::find_checkpoint_signer;

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::archive::{Archive, ArchivedKey, Index, SegmentId, Segments};
 use super::node_state::list_signing_states;
 use super::receipt::{InvalidDealings, Receipt};
-use crate::output::{Output, print_diagnostic};
+use crate::Observer;
 
 /// Three dealings of one key. Shares that custodians compute from different ones do not fit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,35 +83,39 @@ pub struct Coverage {
 
 impl Coverage {
     /// `state` is that of the archive's cluster.
-    pub fn read_archive(archive: &Archive, state: &ClusterState, output: Output) -> Result<Self> {
+    pub fn read_archive(
+        archive: &Archive,
+        state: &ClusterState,
+        observer: &dyn Observer,
+    ) -> Result<Self> {
         let receipts = Receipt::load_all(archive).collect::<Result<Vec<_>>>()?;
-        Self::read_with_receipts(archive, state, &receipts, output)
+        Self::read_with_receipts(archive, state, &receipts, observer)
     }
 
     /// Like [`Self::read_archive`], and fills `keys`, which takes about 1 KB for each.
     pub fn read_with_records(
         archive: &Archive,
         state: &ClusterState,
-        output: Output,
+        observer: &dyn Observer,
     ) -> Result<Self> {
         let receipts = Receipt::load_all(archive).collect::<Result<Vec<_>>>()?;
-        Self::read_segments(archive, state, &receipts, output, true)
+        Self::read_segments(archive, state, &receipts, observer, true)
     }
 
     pub fn read_with_receipts(
         archive: &Archive,
         state: &ClusterState,
         receipts: &[Receipt],
-        output: Output,
+        observer: &dyn Observer,
     ) -> Result<Self> {
-        Self::read_segments(archive, state, receipts, output, false)
+        Self::read_segments(archive, state, receipts, observer, false)
     }
 
     fn read_segments(
         archive: &Archive,
         state: &ClusterState,
         receipts: &[Receipt],
-        output: Output,
+        observer: &dyn Observer,
         keeps_records: bool,
     ) -> Result<Self> {
         // An export writes a segment before it names it.
@@ -125,10 +129,10 @@ impl Coverage {
             rate_segment(segment_id, keys, (&states, receipts), keeps_records)
         };
         let Segments { results, damaged } =
-            archive.map_segments(output, "reading", read_segment)?;
+            archive.map_segments(observer, "reading", read_segment)?;
         for (segment_id, error) in &damaged {
-            print_diagnostic(format_args!(
-                "warning: {:?} is damaged: {error:#}",
+            observer.report_warning(&format!(
+                "{:?} is damaged: {error:#}",
                 archive.get_segment_path(segment_id)
             ));
         }

@@ -7,9 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
+use crate::get_unix_time_ms;
 use anyhow::{Result, ensure};
-use clap::Args;
-use keymend_admin::get_unix_time_ms;
 use keymend_types::cluster::{Annotation, ClusterState, KeyStatus, Record};
 use keymend_types::transfer::{Import, ImportEntry, build_key_tree};
 use keymend_types::{KeyId, Seed};
@@ -18,19 +17,11 @@ use super::identity::{list_recorded_key_ids, select_by_seed};
 use super::inventory::Inventory;
 use super::plan::describe_entry;
 use super::propose::read_known_keys;
-use crate::failure::Failure;
-use crate::output::{format_list, print_diagnostic};
+use crate::text::format_list;
+use crate::{Observer, Refusal};
 
 /// Covers the nodes' clock offsets, and the dealings that began before the expiry of an import.
 const EXPIRY_MARGIN_MS: u64 = 600_000;
-
-/// The manifests of earlier imports.
-#[derive(Debug, Args)]
-pub struct DuplicateArguments {
-    /// The manifest of an earlier import that can still deliver keys; repeat for each
-    #[arg(long, value_name = "FILE")]
-    earlier_manifest: Vec<PathBuf>,
-}
 
 /// Returns the record that any import outdates which the proposer of `entries` has not seen.
 pub fn propose_comparison(state: &ClusterState, entries: &[ImportEntry]) -> Record {
@@ -50,10 +41,10 @@ pub struct EarlierImports<'a> {
     unknown: Vec<&'a Import>,
 }
 
-impl DuplicateArguments {
-    /// Reads the manifests. The import of `entries` itself needs none.
-    pub fn read_imports<'a>(
-        &self,
+impl<'a> EarlierImports<'a> {
+    /// The import of `entries` itself needs no manifest.
+    pub fn read_manifests(
+        manifests: &[PathBuf],
         state: &'a ClusterState,
         entries: &[ImportEntry],
     ) -> Result<EarlierImports<'a>> {
@@ -62,7 +53,7 @@ impl DuplicateArguments {
             competing.map(|import_id| &state.get_imports()[&import_id]).collect();
         let (mut key_ids, own_root) = (BTreeMap::new(), build_key_tree(entries).get_root());
         unknown.retain(|import| import.key_root != own_root);
-        for path in &self.earlier_manifest {
+        for path in manifests {
             let (earlier, _) = read_known_keys(path, state, None)?;
             let root = build_key_tree(&earlier).get_root();
             let is_approved = state.get_imports().values().any(|import| import.key_root == root);
@@ -80,9 +71,7 @@ impl DuplicateArguments {
         }
         Ok(EarlierImports { key_ids, unknown })
     }
-}
 
-impl EarlierImports<'_> {
     /// Returns whether only the cluster's keys can show a duplicate.
     pub fn needs_inventory(&self) -> bool {
         !self.unknown.is_empty()
@@ -95,6 +84,7 @@ impl EarlierImports<'_> {
         state: &ClusterState,
         entries: &[ImportEntry],
         inventory: &Inventory,
+        observer: &dyn Observer,
     ) -> Result<()> {
         let recorded_key_ids = list_recorded_key_ids(state);
         let destroyed_ids: BTreeMap<_, _> = (state.list_public_key_hashes())
@@ -105,10 +95,7 @@ impl EarlierImports<'_> {
             let hash = entry.descriptor.hash_public_key();
             let key_id = &entry.key_id;
             let message = format!("{} is destroyed, as key_id {key_id}", describe_entry(entry));
-            ensure!(
-                state.get_key_status(key_id) != KeyStatus::Destroyed,
-                Failure::Refused(message)
-            );
+            ensure!(state.get_key_status(key_id) != KeyStatus::Destroyed, Refusal::Job(message));
             // That is how a wrong name is corrected.
             revivals.extend(
                 destroyed_ids
@@ -130,10 +117,9 @@ impl EarlierImports<'_> {
             "the cluster or an earlier import already has the public key or the name of {}",
             format_list(&conflicts)
         );
-        ensure!(conflicts.is_empty(), Failure::Refused(message));
+        ensure!(conflicts.is_empty(), Refusal::Job(message));
         if !revivals.is_empty() {
-            print_diagnostic(format_args!(
-                "warning: the operators have destroyed these keys under other names, and they would sign again: {}",
+            observer.report_warning(&format!("the operators have destroyed these keys under other names, and they would sign again: {}",
                 format_list(revivals)
             ));
         }
@@ -152,7 +138,7 @@ impl EarlierImports<'_> {
              --earlier-manifest for each, or end them with `keymend import cancel`",
             format_list(&open_ids)
         );
-        ensure!(open_ids.is_empty() || has_all_keys(state, inventory), Failure::Refused(message));
+        ensure!(open_ids.is_empty() || has_all_keys(state, inventory), Refusal::Job(message));
         Ok(())
     }
 }

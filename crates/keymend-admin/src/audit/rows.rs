@@ -3,21 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use keymend_admin::text::format_timestamp;
+use crate::text::format_timestamp;
 use keymend_api::format_derivation_path;
 use keymend_crypto::THRESHOLD;
 use keymend_crypto::derivation::Tweak;
 use keymend_crypto::identity::PublicKey;
-use keymend_protocol::api::{
-    Item, LoggedPayload, Operation, Payload, RequestEvidence, SignArguments,
-};
-use keymend_protocol::cluster::{ClusterState, Record};
-use keymend_protocol::encoding::hex_array;
-use keymend_protocol::{KeyId, NodeId, RequestId};
+use keymend_types::api::{Item, LoggedPayload, Operation, Payload, RequestEvidence, SignArguments};
+use keymend_types::cluster::{ClusterState, Record};
+use keymend_types::encoding::hex_array;
+use keymend_types::{KeyId, NodeId, RequestId};
 use serde::{Deserialize, Serialize};
 
 use super::list_all_records;
-use crate::output::format_variant;
+use crate::text::format_variant;
 
 /// One signer's `signed` or `authorized` event, of any release.
 #[derive(Deserialize, Serialize)]

@@ -10,19 +10,20 @@ use keymend_types::{KeyId, NodeId};
 
 use super::inventory::{Condition, Inventory, list_possible_holders};
 use super::plan::Plan;
-use crate::commands::backup::carryover::RestrictionIndex;
-use crate::context::Context;
-use crate::output::format_list;
+use crate::Observer;
+use crate::backup::carryover::RestrictionIndex;
+use crate::text::format_list;
 
 /// Marks the keys for which `plan` has nothing left to do. Returns the problem of each other key
 /// that no dealing can solve, by its offset.
 pub async fn update_progress(
-    context: &Context,
+    observer: &dyn Observer,
     client: &Client,
     plan: &mut Plan,
 ) -> Result<BTreeMap<usize, String>> {
     let seeds = plan.entries.iter().map(|entry| entry.key_id.get_seed());
-    let inventory = Inventory::collect_keys(context, client, seeds, plan.import.is_restore).await?;
+    let inventory =
+        Inventory::collect_keys(observer, client, seeds, plan.import.is_restore).await?;
     let (state, mut problems) = (client.get_cluster_state(), BTreeMap::new());
     for offset in 0..plan.entries.len() {
         let result = check_arrival(&state, &inventory, plan, &plan.entries[offset]);

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use keymend_admin::text::format_timestamp;
+use crate::text::format_timestamp;
 use keymend_crypto::THRESHOLD;
 use keymend_crypto::identity::PublicKey;
-use keymend_protocol::cluster::{Change, ClusterState, Incarnation, Record};
 use keymend_store::audit::ChainHead;
+use keymend_types::cluster::{Change, ClusterState, Incarnation, Record};
 
 use super::witnesses::{MissingPeriod, WitnessedCheckpoints};
-use crate::output::format_list;
+use crate::text::format_list;
 
 /// Consecutive files of one directory.
 pub struct Segment {

@@ -11,10 +11,10 @@ use keymend_types::transfer::ImportEntry;
 use keymend_types::{KeyId, Seed};
 
 use super::carryover::RestrictionIndex;
-use crate::commands::import::identity::{
+use crate::import::identity::{
     DefaultLayouts, build_entry, list_equivalent_entries, list_recorded_key_ids, select_by_seed,
 };
-use crate::commands::import::inventory::{Condition, Inventory};
+use crate::import::inventory::{Condition, Inventory};
 
 /// Where an archived key goes.
 pub enum Target {

@@ -21,10 +21,10 @@ use rayon::prelude::*;
 
 use super::identity::{list_recorded_key_ids, select_by_seed};
 use super::possession::prove_claims;
-use crate::commands::key::DEFAULT_NAMESPACE;
-use crate::context::Context;
+use crate::DEFAULT_NAMESPACE;
+use crate::Observer;
 use crate::key_listing::list_keys;
-use crate::output::format_list;
+use crate::text::format_list;
 
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -71,22 +71,22 @@ impl Inventory {
     /// X3: a listing can fail, or lack unresolved keys. A restore proceeds without it, and then also asks for
     /// the keys that records name, whose restrictions a restored key with their public key inherits.
     pub async fn collect_keys(
-        context: &Context,
+        observer: &dyn Observer,
         client: &Client,
         seeds: impl IntoIterator<Item = Seed>,
         is_restore: bool,
     ) -> Result<Self> {
         let (mut inventory, progress) =
-            (Self::default(), context.output.start_counter("listing keys"));
+            (Self::default(), observer.start_stage("listing keys", None));
         let add_page = |keys: Vec<KeyDetails>| {
-            progress.inc(keys.len() as u64);
+            progress(keys.len());
             keys.iter().for_each(|key| inventory.add_key(key));
             Ok(true)
         };
         let mut seeds = BTreeSet::from_iter(seeds);
         match list_keys(client, None, add_page).await {
             Err(error) if is_restore && error.downcast_ref().is_some_and(Error::is_retryable) => {
-                context.output.print_note(format_args!(
+                observer.report_note(&format!(
                     "warning: the keys cannot be listed, so only their holders are asked: {error:#}"
                 ));
                 inventory.has_listing_failed = true;
@@ -108,7 +108,7 @@ impl Inventory {
             let mut key_ids = select_by_seed(&inventory.key_ids, *seed);
             key_ids.any(|key_id| inventory.get_condition(&state, &key_id) != Condition::Intact)
         });
-        let deadline = Instant::now() + context.get_client_options().timeout;
+        let deadline = Instant::now() + client.get_timeout();
         loop {
             inventory.query_holders(client, &queries).await?;
             queries.retain(|seed, _| {

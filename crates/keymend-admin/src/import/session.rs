@@ -1,20 +1,20 @@
-//! `keymend import open` and `keymend import close`: the lifetime of the holders' import keys (I2).
+//! The lifetime of the holders' import keys (I2).
 
+use crate::cluster_status::ClusterStatus;
 use anyhow::{Context as _, Result, ensure};
 use futures_util::future::join_all;
-use keymend_admin::cluster_status::ClusterStatus;
 use keymend_api::WriteMode;
 use keymend_client::Client;
 use keymend_types::transfer::{Import, ImportKeys, SignedImportKey, TransferOutput, TransferStep};
-use keymend_types::{Namespace, NodeId};
-use serde_json::json;
+use keymend_types::{ImportId, Namespace, NodeId};
+use serde::Serialize;
+use std::path::Path;
 
-use super::plan::{Plan, PlanArguments};
+use super::plan::Plan;
 use super::progress::{find_silent_voters, update_progress};
-use super::run::{KeyFailure, format_failures};
-use crate::context::Context;
-use crate::failure::Failure;
-use crate::output::{format_fields, format_list};
+use super::run::KeyFailure;
+use crate::text::format_list;
+use crate::{Error as AdminError, Observer, Outcome};
 
 /// The answers of all nodes to one step.
 #[derive(Default)]
@@ -22,13 +22,6 @@ pub struct StepAnswers {
     pub outputs: Vec<TransferOutput>,
     /// One line for each node that has failed.
     pub failures: Vec<String>,
-}
-
-/// Returns a client that has merged the cluster state of the reachable nodes.
-pub async fn connect_client(context: &Context) -> Result<Client> {
-    let client = context.create_client()?;
-    ClusterStatus::fetch_status(&client).await;
-    Ok(client)
 }
 
 /// Sends `step` to every approved node. The client needs the step's permission in `namespace`.
@@ -81,20 +74,35 @@ pub async fn erase_import_keys(client: &Client, import: &Import) -> Result<()> {
          `import close` succeeds: {}",
         format_list(&failures)
     );
-    ensure!(failures.is_empty(), Failure::Incomplete(message));
+    ensure!(failures.is_empty(), AdminError::Incomplete(message));
     Ok(())
 }
 
-/// Saves `plan` in `file`, with everything that the dealers need for its unfinished keys.
+/// The result of [`open_import`].
+#[derive(Serialize)]
+pub struct OpenReport {
+    /// The import.
+    pub import_id: ImportId,
+    /// The keys of the plan.
+    #[serde(skip)]
+    pub key_count: usize,
+    /// The keys that the dealers must deal.
+    pub unfinished_count: usize,
+    /// The keys that cannot arrive at present.
+    pub failures: Vec<KeyFailure>,
+}
+
+/// Saves `plan` at `plan_path`, with everything that the dealers need for its unfinished keys.
 pub async fn open_import(
-    context: &Context,
     client: &Client,
-    file: &PlanArguments,
     mut plan: Plan,
-) -> Result<()> {
+    plan_path: &Path,
+    observer: &dyn Observer,
+) -> Result<Outcome<OpenReport>> {
+    ClusterStatus::fetch_status(client).await;
     let state = client.get_cluster_state();
     plan.check_approval(&state)?;
-    let problems = update_progress(context, client, &mut plan).await?;
+    let problems = update_progress(observer, client, &mut plan).await?;
     let (import_keys, node_failures) = collect_import_keys(client, &plan.import).await?;
     let mut all_problems = find_silent_voters(&state, &plan, &import_keys);
     all_problems.extend(problems);
@@ -102,35 +110,28 @@ pub async fn open_import(
     let recipients = ImportKeys::verify_keys(&state, &plan.import, &import_keys)?;
     (plan.cluster, plan.import_keys) =
         (Some(super::plan::PlanCluster::from_state(&state)), import_keys);
-    file.save_plan(&plan, WriteMode::ReplacePublic)?;
+    plan.save(plan_path, WriteMode::ReplacePublic)?;
     let import_id = plan.import.compute_id();
     let unfinished_count = plan.list_unfinished_entries().count();
-    context.output.print_result(
-        &json!({ "import_id": import_id, "unfinished_count": unfinished_count, "failures": failures }),
-        format_failures(&failures)
-            + &format_fields([
-                ("import_id", import_id.to_string()),
-                ("keys to deal", format!("{unfinished_count} of {}", plan.entries.len())),
-            ]),
-    )?;
     let blocked_count = (plan.list_unfinished_entries())
         .filter(|(entry, _)| recipients.select_recipients(&entry.key_id).is_err())
         .count();
-    let message = format!(
-        "{blocked_count} keys cannot be dealt until their holders answer: {}",
-        format_list(&node_failures)
-    );
-    ensure!(blocked_count == 0, Failure::Incomplete(message));
-    let message = format!("{} keys cannot arrive at present; the others can", failures.len());
-    ensure!(failures.is_empty(), Failure::Incomplete(message));
-    Ok(())
+    let check_keys = || {
+        let message = format!(
+            "{blocked_count} keys cannot be dealt until their holders answer: {}",
+            format_list(&node_failures)
+        );
+        ensure!(blocked_count == 0, AdminError::Incomplete(message));
+        let message = format!("{} keys cannot arrive at present; the others can", failures.len());
+        ensure!(failures.is_empty(), AdminError::Incomplete(message));
+        Ok(())
+    };
+    let (result, key_count) = (check_keys(), plan.entries.len());
+    Ok(Outcome { report: OpenReport { import_id, key_count, unfinished_count, failures }, result })
 }
 
-pub async fn close_import(context: &Context, file: &PlanArguments) -> Result<()> {
-    let import = file.load_plan()?.import;
-    erase_import_keys(&connect_client(context).await?, &import).await?;
-    context.output.print_result(
-        &json!({ "import_id": import.compute_id() }),
-        "Every node has erased its import key. No existing dealing file can be decrypted.",
-    )
+/// Makes the holders erase their import keys before `import` is complete.
+pub async fn close_import(client: &Client, import: &Import) -> Result<()> {
+    ClusterStatus::fetch_status(client).await;
+    erase_import_keys(client, import).await
 }

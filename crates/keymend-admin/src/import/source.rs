@@ -10,7 +10,6 @@ use bitcoin::bip32::{DerivationPath, Xpriv};
 use bitcoin::secp256k1::constants::CURVE_ORDER;
 use bitcoin::secp256k1::{Parity, Secp256k1, SecretKey, XOnlyPublicKey};
 use bitcoin::taproot::TapTweakHash;
-use clap::ValueEnum;
 use keymend_api::{parse_hex, quote_path};
 use keymend_crypto::identity::SigningKey;
 use keymend_crypto::transfer::{Identifier, are_sources_negated, compute_public_key};
@@ -28,7 +27,9 @@ use crate::table_file::{Row, Schema, read_table};
 const TAPROOT_CIPHERSUITE: &str = "FROST-secp256k1-SHA256-TR-v1";
 const XPRV_VERSION: [u8; 4] = [0x04, 0x88, 0xad, 0xe4];
 
-#[derive(Clone, Copy, Debug, ValueEnum)]
+/// The format of a dealer's file.
+#[derive(Clone, Copy, Debug)]
+#[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
 pub enum Format {
     /// CSV with public_key, index and share: Shamir shares over the curve's scalar field
     Shamir,
@@ -42,7 +43,8 @@ pub enum Format {
     Xprv,
     /// CSV with seed: whole Ed25519 keys of RFC 8032
     Ed25519Seed,
-    #[value(hide = true, name = "slip39", aliases = ["slip-39", "vault", "bip39", "mnemonic"])]
+    /// Shares of single bytes, which are refused with an explanation
+    #[cfg_attr(feature = "clap", value(hide = true, name = "slip39", aliases = ["slip-39", "vault", "bip39", "mnemonic"]))]
     Bytewise,
 }
 

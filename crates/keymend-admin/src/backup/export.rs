@@ -1,36 +1,35 @@
-//! `keymend backup export`.
+//! Adds the keys that an archive lacks.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::path::Path;
 use std::time::Duration;
 
+use crate::get_unix_time_ms;
+use crate::text::format_timestamp;
 use anyhow::{Result, anyhow, bail, ensure};
-use clap::Args;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use indicatif::ProgressBar;
-use keymend_admin::get_unix_time_ms;
-use keymend_admin::text::format_timestamp;
 use keymend_api::KeyBody;
 use keymend_client::Client;
 use keymend_crypto::ShareIndex;
+use keymend_crypto::identity::PublicKey;
 use keymend_types::api::ErrorCode;
 use keymend_types::cluster::{ClusterState, Permission};
 use keymend_types::key::KeyDetails;
 use keymend_types::transfer::{BackupDealing, RecoveryTimestamp, TransferOutput, TransferStep};
 use keymend_types::{KeyId, Namespace, NodeId, RecoverySetId};
 use rayon::prelude::*;
-use serde_json::json;
+use serde::Serialize;
 
-use super::archive::{Archive, ArchiveArguments, ArchivedKey, Index};
+use super::archive::{Archive, ArchivedKey, Index};
 use super::coverage::Coverage;
 use super::node_state::fetch_node_state;
-use crate::commands::import::session::ask_all_nodes;
-use crate::commands::key::DEFAULT_NAMESPACE;
-use crate::context::Context;
-use crate::failure::Failure;
-use crate::output::{format_list, print_diagnostic};
+use crate::import::session::ask_all_nodes;
+use crate::text::format_list;
+use crate::{DEFAULT_NAMESPACE, Progress, list_granted_scopes};
+use crate::{Error as AdminError, Observer, Outcome, Refusal};
 
 /// An interruption loses at most the keys of the segments in progress.
 const SEGMENT_KEY_COUNT: usize = 1024;
@@ -45,17 +44,24 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A larger difference between the nodes' waiting times causes a second exchange of timestamps.
 const MAX_LAG_MS: u64 = 500;
 
-#[derive(Debug, Args)]
-pub struct Arguments {
-    #[command(flatten)]
-    archive: ArchiveArguments,
+/// The result of [`export_archive`].
+#[derive(Serialize)]
+pub struct ExportReport {
+    /// The keys that this run has added.
+    pub exported_count: usize,
+    /// Those of `key_count` that the archive has.
+    pub archived_count: usize,
+    /// The keys that the client may export.
+    pub key_count: usize,
+    /// Why each of the others is not archived.
+    pub failures: BTreeMap<KeyId, String>,
 }
 
 /// The state of one run. Of an archived key, it keeps only the ID.
 struct Export<'a> {
     client: &'a Client,
     archive: &'a Archive,
-    progress: ProgressBar,
+    progress: Progress,
     /// The new segments.
     index: Index,
     failures: BTreeMap<KeyId, String>,
@@ -66,80 +72,74 @@ struct Export<'a> {
 
 type Answers = BTreeMap<(KeyId, NodeId), keymend_client::Result<TransferOutput>>;
 
-impl Arguments {
-    pub async fn run(self, context: &Context) -> Result<()> {
-        let client = context.create_client()?;
-        let state = fetch_node_state(&client).await?;
-        let Some(set) = state.get_recovery_set() else {
-            bail!(Failure::Refused("backup is off; see `keymend backup enable`".into()));
-        };
-        let mut scopes = context.list_granted_scopes(&client, Permission::Export)?;
-        let is_unrestricted = scopes.contains(&None)
-            || (set.namespaces.as_ref())
-                .is_some_and(|names| names.iter().all(|name| scopes.contains(&Some(*name))));
-        if let Some(namespaces) = &set.namespaces {
-            let covered = namespaces.iter().copied().map(Some);
-            scopes =
-                covered.filter(|scope| scopes.contains(&None) || scopes.contains(scope)).collect();
-        }
-        let Some(scope) = scopes.first() else {
-            let message =
-                "the client has the permission export in no namespace of the recovery set";
-            bail!(Failure::Refused(message.into()));
-        };
-        let (archive, _lock) = self.archive.prepare_archive(&state, set)?;
-        let namespace = scope.map_or_else(|| DEFAULT_NAMESPACE.parse(), Ok)?;
-        exchange_timestamps(&client, &archive, namespace).await?;
-        let coverage = Coverage::read_archive(&archive, &archive.load_state()?, context.output)?;
-        let progress = context.output.start_counter("exporting");
-        let mut export = Export {
-            client: &client,
-            archive: &archive,
-            progress,
-            index: Index::new(),
-            failures: BTreeMap::new(),
-            key_count: 0,
-            missing_count: 0,
-        };
-        for scope in scopes {
-            export.export_scope(scope, &coverage).await?;
-        }
-        let Export { mut index, failures, key_count, missing_count, progress, .. } = export;
-        progress.finish_and_clear();
-        if is_unrestricted && failures.is_empty() {
-            for segment_id in &coverage.unknown_segments {
-                print_diagnostic(format_args!(
-                    "warning: the keys of segment {segment_id} are unknown. The archive again has \
-                     all that the cluster lists; keep a copy of that segment for any lost ones"
-                ));
-                index.insert(segment_id.clone(), Vec::new());
-            }
-        }
-        index.extend(coverage.into_index());
-        archive.save_index(&index)?;
-        archive.merge_state(&fetch_node_state(&client).await?)?;
-        let (exported_count, archived_count) =
-            (missing_count - failures.len(), key_count - failures.len());
-        context.output.print_result(
-            &json!({
-                "exported_count": exported_count,
-                "archived_count": archived_count,
-                "key_count": key_count,
-                "failures": failures,
-            }),
-            format_args!(
-                "Exported {exported_count} keys. The archive has {archived_count} of the {key_count} keys \
-                 that this client may export."
-            ),
-        )?;
-        let message = format!(
-            "{} keys are not archived; repeat this command. The causes: {}",
-            failures.len(),
-            format_list(BTreeSet::from_iter(failures.values()))
-        );
-        ensure!(failures.is_empty(), Failure::Incomplete(message));
-        Ok(())
+/// Adds the keys that `client`, whose key is `client_key`, may export to the archive in `directory`.
+/// Creates the archive if necessary. A second call resumes.
+pub async fn export_archive(
+    client: &Client,
+    client_key: PublicKey,
+    directory: &Path,
+    observer: &dyn Observer,
+) -> Result<Outcome<ExportReport>> {
+    let state = fetch_node_state(client).await?;
+    let Some(set) = state.get_recovery_set() else {
+        bail!(Refusal::Job("backup is off; see `keymend backup enable`".into()));
+    };
+    let mut scopes =
+        list_granted_scopes(&client.get_cluster_state(), client_key, Permission::Export);
+    let is_unrestricted = scopes.contains(&None)
+        || (set.namespaces.as_ref())
+            .is_some_and(|names| names.iter().all(|name| scopes.contains(&Some(*name))));
+    if let Some(namespaces) = &set.namespaces {
+        let covered = namespaces.iter().copied().map(Some);
+        scopes = covered.filter(|scope| scopes.contains(&None) || scopes.contains(scope)).collect();
     }
+    let Some(scope) = scopes.first() else {
+        let message = "the client has the permission export in no namespace of the recovery set";
+        bail!(Refusal::Job(message.into()));
+    };
+    let (archive, _lock) = Archive::prepare_export(directory, &state, set)?;
+    let namespace = scope.map_or_else(|| DEFAULT_NAMESPACE.parse(), Ok)?;
+    exchange_timestamps(client, &archive, namespace).await?;
+    let coverage = Coverage::read_archive(&archive, &archive.load_state()?, observer)?;
+    let progress = observer.start_stage("exporting", None);
+    let mut export = Export {
+        client,
+        archive: &archive,
+        progress,
+        index: Index::new(),
+        failures: BTreeMap::new(),
+        key_count: 0,
+        missing_count: 0,
+    };
+    for scope in scopes {
+        export.export_scope(scope, &coverage).await?;
+    }
+    let Export { mut index, failures, key_count, missing_count, progress, .. } = export;
+    drop(progress);
+    if is_unrestricted && failures.is_empty() {
+        for segment_id in &coverage.unknown_segments {
+            observer.report_warning(&format!(
+                "the keys of segment {segment_id} are unknown. The archive again has \
+                     all that the cluster lists; keep a copy of that segment for any lost ones"
+            ));
+            index.insert(segment_id.clone(), Vec::new());
+        }
+    }
+    index.extend(coverage.into_index());
+    archive.save_index(&index)?;
+    archive.merge_state(&fetch_node_state(client).await?)?;
+    let (exported_count, archived_count) =
+        (missing_count - failures.len(), key_count - failures.len());
+    let message = format!(
+        "{} keys are not archived; repeat this command. The causes: {}",
+        failures.len(),
+        format_list(BTreeSet::from_iter(failures.values()))
+    );
+    let result = failures.is_empty().then_some(()).ok_or(AdminError::Incomplete(message).into());
+    Ok(Outcome {
+        report: ExportReport { exported_count, archived_count, key_count, failures },
+        result,
+    })
 }
 
 /// X1: shows the nodes how long they have waited, and keeps their answers for the next run.
@@ -175,7 +175,7 @@ async fn exchange_timestamps(
     let remaining_ms = elapsed_ms.map_or(0, |elapsed_ms| period_ms.saturating_sub(elapsed_ms));
     let end = format_timestamp(get_unix_time_ms().saturating_add(remaining_ms));
     let message = format!("the recovery set's waiting period ends at {end}");
-    ensure!(remaining_ms == 0, Failure::Unavailable(message));
+    ensure!(remaining_ms == 0, AdminError::Unavailable(message));
     Ok(())
 }
 
@@ -218,7 +218,7 @@ impl Export<'_> {
 
 /// Adds the new segments to `index`. Returns why each of `keys` that is still not archived has failed.
 async fn export_keys(
-    progress: &ProgressBar,
+    progress: &Progress,
     client: &Client,
     archive: &Archive,
     index: &mut Index,
@@ -258,7 +258,7 @@ async fn export_keys(
 
 /// Exports exactly the versions in `keys`, and returns the error of each that has failed.
 async fn export_versions(
-    progress: &ProgressBar,
+    progress: &Progress,
     client: &Client,
     archive: &Archive,
     index: &mut Index,
@@ -286,7 +286,7 @@ async fn export_versions(
         if !segment.is_empty() {
             index.insert(archive.write_segment(&segment)?, key_ids);
         }
-        progress.inc(keys.len() as u64);
+        progress(keys.len());
     }
     Ok(failures)
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keymend_admin::description::describe_target;
+use crate::description::describe_target;
 use keymend_types::cluster::{
     ClusterState, CosignerSet, FreezeTarget, KeyStatus, PolicyRecord, PolicyScope, Record,
 };
@@ -13,8 +13,8 @@ use keymend_types::key::CertifiedRecord;
 use keymend_types::transfer::{CarriedRestriction, ImportEntry};
 use keymend_types::{ChangeDigest, KeyId, Namespace};
 
-use crate::commands::import::plan::Plan;
-use crate::output::format_list;
+use crate::import::plan::Plan;
+use crate::text::format_list;
 
 #[derive(Clone, PartialEq)]
 enum Effect {

@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::description::{describe_scope, describe_target};
 use anyhow::{Result, ensure};
-use keymend_admin::description::{describe_scope, describe_target};
 use keymend_types::cluster::{ClusterState, KeyStatus, PolicyScope, Record};
 use keymend_types::key::CertifiedRecord;
 use keymend_types::transfer::ImportEntry;
@@ -12,13 +12,11 @@ use keymend_types::{KeyId, Namespace};
 
 use super::carryover::{Carryover, Restriction, RestrictionIndex};
 use super::target::{Target, TargetFinder};
-use crate::commands::import::identity::{
-    list_equivalent_entries, list_recorded_key_ids, select_by_seed,
-};
-use crate::commands::import::inventory::{Condition, Inventory};
-use crate::commands::import::plan::{EntryDetails, Remarks, describe_entry};
-use crate::failure::Failure;
-use crate::output::format_list;
+use crate::Refusal;
+use crate::import::identity::{list_equivalent_entries, list_recorded_key_ids, select_by_seed};
+use crate::import::inventory::{Condition, Inventory};
+use crate::import::plan::{EntryDetails, Remarks, describe_entry};
+use crate::text::format_list;
 
 /// Each status record stays in every copy of the cluster state.
 const MAX_DISABLED_KEY_COUNT: usize = 1000;
@@ -316,7 +314,7 @@ impl Selection {
                 describe_target(target, state)
             );
         }
-        ensure!(avoidable_count <= MAX_DISABLED_KEY_COUNT, Failure::Refused(message));
+        ensure!(avoidable_count <= MAX_DISABLED_KEY_COUNT, Refusal::Job(message));
         self.record_key_ids(&renamed_ids, state);
         if !stopped_key_ids.is_empty() {
             self.remarks.warnings.push(format!(

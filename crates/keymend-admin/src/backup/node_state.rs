@@ -1,12 +1,12 @@
 //! The cluster state that an archive must have, and the earlier ones that its certificates need.
 
+use crate::cluster_status::ClusterStatus;
+use crate::copy_genesis;
 use anyhow::{Result, ensure};
-use keymend_admin::cluster_status::ClusterStatus;
-use keymend_admin::copy_genesis;
 use keymend_client::Client;
 use keymend_types::cluster::{Admission, ClusterState, SignedChange};
 
-use crate::failure::Failure;
+use crate::Error as AdminError;
 
 /// Returns what the reachable nodes have stored, with their omitted changes (T6).
 ///
@@ -14,7 +14,7 @@ use crate::failure::Failure;
 /// A change that needs a commit and lacks it counts only if the operators have forced it on 3 nodes.
 pub async fn fetch_node_state(client: &Client) -> Result<ClusterState> {
     let ClusterStatus { statuses, downloads, .. } = ClusterStatus::fetch_status(client).await;
-    ensure!(!statuses.is_empty(), Failure::Unavailable("no node is reachable".into()));
+    ensure!(!statuses.is_empty(), AdminError::Unavailable("no node is reachable".into()));
     downloads.check_usable(statuses.len())?;
     let known = client.get_cluster_state();
     let mut state = copy_genesis(&known);

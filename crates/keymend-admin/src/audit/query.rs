@@ -1,73 +1,52 @@
-//! `keymend audit query`.
+//! Selects the signing requests in the logs of many nodes.
 
 use std::collections::{BTreeSet, HashSet};
-use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context as _, Result, ensure};
-use clap::Args;
-use keymend_admin::UPDATE_HINT;
-use keymend_api::parse_derivation_path;
+use crate::{UPDATE_HINT, get_unix_time_ms};
+use anyhow::{Result, ensure};
 use keymend_crypto::identity::PublicKey;
-use keymend_protocol::api::{LoggedPayload, Payload};
-use keymend_protocol::cluster::{ClusterState, Record};
-use keymend_protocol::{KeyId, NodeId, RequestId};
 use keymend_store::audit::{
     AuditFile, LogEntry, VerifyError, list_log_files, list_misnamed_files, read_log,
 };
+use keymend_types::api::{LoggedPayload, Payload};
+use keymend_types::cluster::{ClusterState, Record};
+use keymend_types::{KeyId, NodeId, RequestId};
 use parking_lot::Mutex;
 
 use super::gaps::{LogCoverage, Segment};
-use super::rows::{RowSet, SignedEvent, Verification};
+use super::rows::{Row, RowSet, SignedEvent, Verification};
 use super::witnesses::{CheckpointRun, parse_peer_checkpoint};
 use super::{find_checkpoint_signer, list_all_records};
-use crate::commands::key::KeyListArguments;
-use crate::commands::payload::PayloadArguments;
-use crate::context::Context;
-use crate::failure::Failure;
-use crate::output::format_list;
-use crate::parsers::{parse_label, parse_public_key, parse_request_id, parse_time};
+use crate::text::format_list;
+use crate::{Error as AdminError, Outcome};
 
-#[derive(Debug, Args)]
-pub struct Arguments {
-    /// The directories with the logs and archives of any nodes, searched recursively
-    #[arg(long, required = true, num_args = 1.., value_name = "DIRECTORY")]
-    logs: Vec<PathBuf>,
-    #[command(flatten)]
-    keys: KeyListArguments,
-    /// Only this client: a public key, or every key that has or had this name
-    #[arg(long)]
-    client: Option<String>,
-    /// Only this request ID
-    #[arg(long, value_parser = parse_request_id, value_name = "ID")]
-    request_id: Option<RequestId>,
-    /// Only this derivation path; m is the root key
-    #[arg(long, value_name = "PATH")]
-    derivation_path: Option<String>,
-    #[command(flatten)]
-    payload: PayloadArguments,
-    /// Only from this time in UTC, such as 2027-01-31 or 2027-01-31T12:00:00Z
-    #[arg(long, value_parser = parse_time, value_name = "TIME")]
-    since: Option<u64>,
-    /// Only before this time
-    #[arg(long, value_parser = parse_time, value_name = "TIME")]
-    until: Option<u64>,
-    /// Fail if more requests match; each needs about 1 KB of memory
-    #[arg(long, default_value_t = 1_000_000, value_name = "COUNT")]
-    max_rows: usize,
+/// Which requests [`query_logs`] returns. `None` and an empty set select all.
+pub struct QueryOptions {
+    /// The keys.
+    pub key_ids: BTreeSet<KeyId>,
+    /// The clients, such as the result of [`find_named_clients`].
+    pub clients: BTreeSet<PublicKey>,
+    /// Whether `clients` stands for a name, which a key that the cluster state lacks can have too.
+    pub has_client_name: bool,
+    /// The request ID.
+    pub request_id: Option<RequestId>,
+    /// The derivation path.
+    pub derivation_path: Option<Vec<u32>>,
+    /// The message or digest.
+    pub payload: Option<Payload>,
+    /// The first time, in milliseconds since the Unix epoch.
+    pub since_ms: Option<u64>,
+    /// The first time after the period.
+    pub until_ms: Option<u64>,
+    /// The query fails if more requests match. Each needs about 1 KB of memory.
+    pub max_rows: usize,
 }
 
 struct Query<'a> {
-    arguments: &'a Arguments,
+    options: &'a QueryOptions,
     state: &'a ClusterState,
-    /// An empty set selects all.
-    key_ids: BTreeSet<KeyId>,
-    clients: BTreeSet<PublicKey>,
-    /// Whether `--client` is a name, which a key that the cluster file lacks can have too.
-    has_client_name: bool,
-    derivation_path: Option<Vec<u32>>,
     payload: Option<(&'a Payload, LoggedPayload)>,
     /// A running node can add later checkpoints after its log was read.
     started_at_ms: u64,
@@ -78,59 +57,46 @@ struct Query<'a> {
     problems: Mutex<BTreeSet<String>>,
 }
 
-impl Arguments {
-    pub fn run(&self, context: &Context) -> Result<()> {
-        let state = &context.load_state()?;
-        let payload = self.payload.read_optional_payload()?;
-        let clients = self.client.as_ref().map(|text| find_clients(state, text));
-        let query = Query {
-            arguments: self,
-            state,
-            key_ids: BTreeSet::from_iter(
-                context.run_until_interrupted(self.keys.read_key_ids(context))?,
-            ),
-            clients: clients.transpose()?.unwrap_or_default(),
-            has_client_name: self
-                .client
-                .as_ref()
-                .is_some_and(|text| parse_public_key(text).is_err()),
-            derivation_path: (self.derivation_path.as_deref().map(parse_derivation_path))
-                .transpose()?,
-            payload: payload.as_ref().map(|payload| (payload, LoggedPayload::new(payload))),
-            started_at_ms: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64,
-            rows: Mutex::default(),
-            excluded_items: Mutex::default(),
-            coverage: Mutex::default(),
-            problems: Mutex::default(),
-        };
-        let directories = find_log_directories(&self.logs, &mut query.problems.lock())?;
-        // Some signers log no arguments, and their events can precede those of the others.
-        if query.derivation_path.is_some() || query.payload.is_some() {
-            read_in_parallel(&directories, |_, directory| query.exclude_items(directory));
-        }
-        read_in_parallel(&directories, |index, directory| query.read_directory(index, directory));
-        let has_resumed_log = query.coverage.lock().find_resumed_logs();
-        if has_resumed_log {
-            read_in_parallel(&directories, |_, directory| query.add_checkpoints(directory));
-        }
-        let (rows, mut problems) = (query.rows.into_inner(), query.problems.into_inner());
-        let (coverage, since_ms) = (query.coverage.into_inner(), self.since.unwrap_or(0));
-        problems.extend(coverage.describe_gaps(since_ms));
-        problems.extend(coverage.describe_absent_logs(state, since_ms, self.until));
-        ensure!(
-            rows.count_rows() <= self.max_rows,
-            "more than --max-rows {} requests match; select fewer keys or a shorter period",
-            self.max_rows
-        );
-        let mut stdout = BufWriter::new(io::stdout());
-        for row in rows.into_rows(state) {
-            context.output.write_result(&mut stdout, &row, &row)?;
-        }
-        stdout.flush()?;
-        let message = format!("the result can be incomplete: {}", format_list(&problems));
-        ensure!(problems.is_empty(), Failure::Incomplete(message));
-        Ok(())
+/// Returns each signing request in the logs below `roots` once, verified. It needs no network.
+///
+/// The outcome's `result` fails if the logs can lack a request.
+pub fn query_logs(
+    state: &ClusterState,
+    roots: &[PathBuf],
+    options: &QueryOptions,
+) -> Result<Outcome<impl Iterator<Item = Row>>> {
+    let query = Query {
+        options,
+        state,
+        payload: options.payload.as_ref().map(|payload| (payload, LoggedPayload::new(payload))),
+        started_at_ms: get_unix_time_ms(),
+        rows: Mutex::default(),
+        excluded_items: Mutex::default(),
+        coverage: Mutex::default(),
+        problems: Mutex::default(),
+    };
+    let directories = find_log_directories(roots, &mut query.problems.lock())?;
+    // Some signers log no arguments, and their events can precede those of the others.
+    if options.derivation_path.is_some() || query.payload.is_some() {
+        read_in_parallel(&directories, |_, directory| query.exclude_items(directory));
     }
+    read_in_parallel(&directories, |index, directory| query.read_directory(index, directory));
+    let has_resumed_log = query.coverage.lock().find_resumed_logs();
+    if has_resumed_log {
+        read_in_parallel(&directories, |_, directory| query.add_checkpoints(directory));
+    }
+    let (rows, mut problems) = (query.rows.into_inner(), query.problems.into_inner());
+    let (coverage, since_ms) = (query.coverage.into_inner(), options.since_ms.unwrap_or(0));
+    problems.extend(coverage.describe_gaps(since_ms));
+    problems.extend(coverage.describe_absent_logs(state, since_ms, options.until_ms));
+    ensure!(
+        rows.count_rows() <= options.max_rows,
+        "more than --max-rows {} requests match; select fewer keys or a shorter period",
+        options.max_rows
+    );
+    let message = format!("the result can be incomplete: {}", format_list(&problems));
+    let result = problems.is_empty().then_some(()).ok_or(AdminError::Incomplete(message).into());
+    Ok(Outcome { report: rows.into_rows(state).into_iter(), result })
 }
 
 fn read_in_parallel(directories: &BTreeSet<PathBuf>, read_directory: impl Fn(usize, &Path) + Sync) {
@@ -201,7 +167,7 @@ impl Query<'_> {
                     let mut rows = self.rows.lock();
                     let event = rows.add_event(index, event, verification);
                     unsigned_events.extend(matches!(entry, LogEntry::Event(_)).then_some(event));
-                    is_full = rows.count_rows() > self.arguments.max_rows;
+                    is_full = rows.count_rows() > self.options.max_rows;
                 } else if let Some(witnessed) = parse_peer_checkpoint(text, self.state)
                     && witnessed.checkpoint.time_ms < self.started_at_ms
                 {
@@ -250,7 +216,8 @@ impl Query<'_> {
             .ok()?
             .filter(|event| self.is_selected(event) && self.has_selected_arguments(event))?;
         if !self.has_selected_client(&event) {
-            if self.has_client_name && !self.state.get_clients().contains_key(&event.client) {
+            if self.options.has_client_name && !self.state.get_clients().contains_key(&event.client)
+            {
                 self.report_unknown_client(directory);
             }
             return None;
@@ -283,20 +250,23 @@ impl Query<'_> {
     }
 
     fn is_selected(&self, event: &SignedEvent) -> bool {
-        let Arguments { request_id, since, until, .. } = self.arguments;
-        (self.key_ids.is_empty() || self.key_ids.contains(&event.key_id))
+        let QueryOptions { request_id, since_ms, until_ms, .. } = self.options;
+        (self.options.key_ids.is_empty() || self.options.key_ids.contains(&event.key_id))
             && request_id.is_none_or(|request_id| request_id == event.request_id)
-            && (since.unwrap_or(0)..until.unwrap_or(u64::MAX)).contains(&event.time_ms)
+            && (since_ms.unwrap_or(0)..until_ms.unwrap_or(u64::MAX)).contains(&event.time_ms)
     }
 
     fn has_selected_client(&self, event: &SignedEvent) -> bool {
-        self.clients.is_empty() || self.clients.contains(&event.client)
+        self.options.clients.is_empty() || self.options.clients.contains(&event.client)
     }
 
     /// An event without arguments may have the selected ones.
     fn has_selected_arguments(&self, event: &SignedEvent) -> bool {
         event.request.as_ref().is_none_or(|request| {
-            self.derivation_path.as_ref().is_none_or(|path| *path == request.derivation_path)
+            self.options
+                .derivation_path
+                .as_ref()
+                .is_none_or(|path| *path == request.derivation_path)
                 && (self.payload.as_ref())
                     .is_none_or(|(_, payload)| has_same_bytes(payload, &request.payload))
         })
@@ -316,12 +286,8 @@ fn describe_error(error: VerifyError) -> String {
     format!("{:#}", anyhow::Error::new(error)).replace(char::is_control, " ")
 }
 
-/// Includes revoked and renamed clients, since their requests stay in the logs.
-fn find_clients(state: &ClusterState, text: &str) -> Result<BTreeSet<PublicKey>> {
-    if let Ok(public_key) = parse_public_key(text) {
-        return Ok([public_key].into());
-    }
-    let name = parse_label(text).context("--client")?;
+/// Returns every key that has or had `name`, since its requests stay in the logs.
+pub fn find_named_clients(state: &ClusterState, name: &str) -> Result<BTreeSet<PublicKey>> {
     let public_keys: BTreeSet<_> = list_all_records(state)
         .filter_map(|record| match record {
             Record::Client(client) if client.name == name => Some(client.public_key),
@@ -331,7 +297,7 @@ fn find_clients(state: &ClusterState, text: &str) -> Result<BTreeSet<PublicKey>>
     ensure!(
         !public_keys.is_empty(),
         "--client: the cluster file has no client {}",
-        keymend_api::quote_value(name.as_ref())
+        keymend_api::quote_value(name)
     );
     Ok(public_keys)
 }

@@ -25,7 +25,7 @@ pub async fn execute_in_rounds<I: Clone, T>(
 
 #[cfg(test)]
 mod tests {
-    use keymend_protocol::api::{ErrorCode, RequestError};
+    use keymend_types::api::{ErrorCode, RequestError};
 
     use super::*;
 
