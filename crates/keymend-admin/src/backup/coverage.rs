@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use keymend_crypto::{HOLDER_COUNT, Quorum, THRESHOLD};
 use keymend_types::cluster::{ClusterState, KeyStatus};
-use keymend_types::key::{CertifiedRecord, RecordError};
-use keymend_types::{KeyId, Namespace};
+use keymend_types::key::{CertifiedRecord, KeyRecord, RecordError};
+use keymend_types::{KeyId, Namespace, Seed};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -55,7 +55,12 @@ struct Segment {
     key_ids: Vec<KeyId>,
     /// The distinct namespaces of its keys.
     namespaces: Vec<Namespace>,
+    /// One for each of `key_ids`, if [`Coverage::read_with_records`] has read it.
+    public_key_hashes: Vec<Seed>,
 }
+
+/// Selects the keys whose records a [`Coverage`] keeps.
+type RecordFilter<'a> = &'a (dyn Fn(&KeyRecord) -> bool + Sync);
 
 /// What a segment contributes to a [`Coverage`].
 struct RatedSegment {
@@ -69,7 +74,7 @@ pub struct Coverage {
     segments: Vec<Segment>,
     /// P8: the keys whose certificates verify, in the order of their IDs.
     ratings: Vec<Rating>,
-    /// Their records, if [`Self::read_with_records`] has made this.
+    /// The selected records, if [`Self::read_with_records`] has made this.
     pub keys: BTreeMap<KeyId, CoveredKey>,
     /// Why each other key that was exported and is not destroyed cannot be restored.
     pub unusable_keys: BTreeMap<KeyId, String>,
@@ -92,14 +97,15 @@ impl Coverage {
         Self::read_with_receipts(archive, state, &receipts, observer)
     }
 
-    /// Like [`Self::read_archive`], and fills `keys`, which takes about 1 KB for each.
+    /// Like [`Self::read_archive`], and keeps the records that `is_selected` accepts, at about 1 KB each.
     pub fn read_with_records(
         archive: &Archive,
         state: &ClusterState,
+        is_selected: RecordFilter,
         observer: &dyn Observer,
     ) -> Result<Self> {
         let receipts = Receipt::load_all(archive).collect::<Result<Vec<_>>>()?;
-        Self::read_segments(archive, state, &receipts, observer, true)
+        Self::read_segments(archive, state, &receipts, observer, Some(is_selected))
     }
 
     pub fn read_with_receipts(
@@ -108,7 +114,7 @@ impl Coverage {
         receipts: &[Receipt],
         observer: &dyn Observer,
     ) -> Result<Self> {
-        Self::read_segments(archive, state, receipts, observer, false)
+        Self::read_segments(archive, state, receipts, observer, None)
     }
 
     fn read_segments(
@@ -116,7 +122,7 @@ impl Coverage {
         state: &ClusterState,
         receipts: &[Receipt],
         observer: &dyn Observer,
-        keeps_records: bool,
+        filter: Option<RecordFilter>,
     ) -> Result<Self> {
         // An export writes a segment before it names it.
         let (index, index_error) = match archive.load_index() {
@@ -126,7 +132,7 @@ impl Coverage {
         let states = list_signing_states(state);
         let read_segment = |segment_id: SegmentId, keys: Vec<ArchivedKey>| {
             index.lock().remove(&segment_id);
-            rate_segment(segment_id, keys, (&states, receipts), keeps_records)
+            rate_segment(segment_id, keys, (&states, receipts), filter)
         };
         let Segments { results, damaged } =
             archive.map_segments(observer, "reading", read_segment)?;
@@ -204,6 +210,20 @@ impl Coverage {
         })
     }
 
+    /// Returns the keys, selected or not, that have the public key of a selected one, by its hash.
+    pub fn group_by_public_key(&self) -> BTreeMap<Seed, Vec<(KeyId, Namespace)>> {
+        let hashes =
+            self.keys.values().map(|covered| covered.key.record.descriptor.hash_public_key());
+        let mut groups: BTreeMap<_, _> = hashes.map(|hash| (hash, Vec::new())).collect();
+        for (rating, key) in self.ratings.iter().zip(self.list_keys()) {
+            let hashes = &self.segments[rating.segment_offset as usize].public_key_hashes;
+            if let Some(group) = groups.get_mut(&hashes[rating.key_offset as usize]) {
+                group.push(key);
+            }
+        }
+        groups
+    }
+
     fn find_support(&self, key_id: &KeyId) -> Option<Support> {
         let offset =
             self.ratings.binary_search_by_key(&key_id, |rating| rating.get_key_id(&self.segments));
@@ -250,7 +270,7 @@ fn rate_segment(
     segment_id: SegmentId,
     keys: Vec<ArchivedKey>,
     (states, receipts): (&[ClusterState], &[Receipt]),
-    keeps_records: bool,
+    filter: Option<RecordFilter>,
 ) -> RatedSegment {
     let reports =
         Vec::from_iter(receipts.iter().filter_map(|receipt| receipt.segments.get(&segment_id)));
@@ -259,6 +279,11 @@ fn rate_segment(
     let key_ids = keys.iter().map(|archived| archived.key.record.key_id).collect();
     let namespaces = keys.iter().map(|archived| archived.key.record.descriptor.namespace);
     let namespaces = Vec::from_iter(BTreeSet::from_iter(namespaces));
+    let hashed_keys = if filter.is_some() { &keys[..] } else { &[] };
+    let public_key_hashes = hashed_keys
+        .iter()
+        .map(|archived| archived.key.record.descriptor.hash_public_key())
+        .collect();
     let (mut ratings, mut records, mut invalid_keys) =
         (Vec::with_capacity(keys.len()), vec![], vec![]);
     for (key_offset, ArchivedKey { key, .. }) in (0..).zip(keys) {
@@ -273,13 +298,13 @@ fn rate_segment(
         let namespace = key.record.descriptor.namespace;
         let namespace_offset = namespaces.partition_point(|other| *other < namespace) as u32;
         ratings.push(Rating { segment_offset: 0, key_offset, namespace_offset, support });
-        if keeps_records {
+        if filter.is_some_and(|is_selected| is_selected(&key.record)) {
             let dealings = ArchivedDealings { segment_id: segment_id.clone(), holders };
             records.push(CoveredKey { key, dealings, support });
         }
     }
     RatedSegment {
-        segment: Segment { segment_id, key_ids, namespaces },
+        segment: Segment { segment_id, key_ids, namespaces, public_key_hashes },
         ratings,
         records,
         invalid_keys,

@@ -8,6 +8,7 @@ pub(crate) mod carryover;
 mod coverage;
 mod export;
 mod node_state;
+mod part;
 mod receipt;
 mod restore;
 mod selection;
@@ -17,6 +18,7 @@ mod target;
 pub use self::archive::{Archive, OMISSION_FILE_NAME, read_json};
 pub(crate) use self::coverage::ArchivedDealings;
 pub use self::export::{ExportReport, export_archive};
+pub use self::part::ArchivePart;
 pub use self::receipt::{VerifyReport, verify_archive};
 pub use self::restore::{
     RestoreScope, deal_archived_keys, open_restore, propose_enabling, propose_restore,

@@ -14,13 +14,14 @@ use rayon::prelude::*;
 use super::archive::{Archive, ArchivedKey, OMISSION_FILE_NAME};
 use super::carryover::RestrictionIndex;
 use super::coverage::{Coverage, CoveredKey};
+use super::part::ArchivePart;
 use super::receipt::find_custodian;
 use super::selection::Selection;
 use super::target::{EntryChecker, list_target_seeds};
 use crate::Session;
 use crate::cluster_status::ClusterStatus;
 use crate::import::deal::{DealReport, DealingOptions};
-use crate::import::inventory::{Condition, Inventory};
+use crate::import::inventory::{Condition, Inventory, InventoryScope};
 use crate::import::plan::Plan;
 use crate::import::propose::{ImportProposal, ImportTerms};
 use crate::import::session::{OpenReport, open_import};
@@ -36,6 +37,8 @@ pub struct RestoreScope {
     pub from_cluster: Option<ClusterId>,
     /// An empty list selects all.
     pub namespaces: Vec<Namespace>,
+    /// The part of their keys.
+    pub part: ArchivePart,
 }
 
 /// Returns the import of the archived keys that the cluster lacks, with their restrictions.
@@ -76,9 +79,16 @@ pub async fn propose_restore(
     let counts = format!("{intact_count} are intact, and {destroyed_count} destroyed");
     if entries.is_empty() {
         result?;
-        bail!(Refusal::Job(format!("the cluster lists every archived key: {counts}")));
+        bail!(Refusal::Job(format!(
+            "the cluster lists every archived key{}: {counts}",
+            scope.part.format_suffix()
+        )));
     }
-    let note = format!("The plan has {} archived keys. Of the others, {counts}.", entries.len());
+    let note = format!(
+        "The plan has {} archived keys. Of the others{}, {counts}.",
+        entries.len(),
+        scope.part.format_suffix()
+    );
     observer.report_note(&note);
     let custodians = archive.header.recovery_set.custodians.iter();
     let dealers = custodians.map(|custodian| custodian.signing_key).collect();
@@ -101,23 +111,31 @@ impl RestoreScope {
         );
         ensure!(self.from_cluster.unwrap_or(cluster_id) == archived_id, Refusal::Job(message));
         let old_state = load_old_state(archive, state)?;
-        let mut coverage = Coverage::read_with_records(archive, &old_state, observer)?;
-        let keys: Vec<_> = coverage.keys.values().map(|covered| &covered.key).collect();
+        let is_selected = |record: &KeyRecord| {
+            (self.namespaces.is_empty() || self.namespaces.contains(&record.descriptor.namespace))
+                && self.part.contains_key(&record.key_id)
+        };
+        let mut coverage =
+            Coverage::read_with_records(archive, &old_state, &is_selected, observer)?;
         for namespace in &self.namespaces {
             let message = format!("the archive has no key in --namespace {namespace}");
-            let is_archived = keys.iter().any(|key| key.record.descriptor.namespace == *namespace);
-            ensure!(is_archived, Refusal::Job(message));
+            ensure!(
+                coverage.list_keys().any(|(_, other)| other == *namespace),
+                Refusal::Job(message)
+            );
         }
-        let is_selected = |key: &&CertifiedRecord| {
-            self.namespaces.is_empty() || self.namespaces.contains(&key.record.descriptor.namespace)
-        };
-        let (all_keys, keys) = (&keys, Vec::from_iter(keys.iter().copied().filter(is_selected)));
+        let keys: Vec<_> = coverage.keys.values().map(|covered| &covered.key).collect();
+        let archived_ids = coverage.group_by_public_key();
         let seeds =
             keys.iter().flat_map(|key| list_target_seeds(&key.record, archived_id == cluster_id));
         let seeds = seeds.chain(coverage.unusable_keys.keys().map(|key_id| key_id.get_seed()));
-        let inventory = Inventory::collect_keys(observer, client, seeds, true).await?;
+        let scope = InventoryScope {
+            queried_seeds: seeds.collect(),
+            compared_seeds: archived_ids.keys().copied().collect(),
+        };
+        let inventory = Inventory::collect_keys(observer, client, scope, true).await?;
         let mut selection =
-            Selection::select_keys((&keys, all_keys), (&old_state, state), &inventory)?;
+            Selection::select_keys(&keys, &archived_ids, (&old_state, state), &inventory)?;
         (coverage.unusable_keys)
             .retain(|key_id, _| inventory.get_condition(state, key_id) != Condition::Intact);
         selection.remarks.omissions.extend(coverage.list_gaps());
@@ -198,7 +216,12 @@ pub async fn open_restore(
     let state = client.get_cluster_state();
     let old_state = load_old_state(archive, &state)?;
     let mut sources = BTreeMap::<_, Vec<CoveredKey>>::new();
-    for covered in Coverage::read_with_records(archive, &old_state, observer)?.keys.into_values() {
+    let public_keys: BTreeSet<_> =
+        plan.entries.iter().map(|entry| entry.descriptor.public_key).collect();
+    let is_planned = |record: &KeyRecord| public_keys.contains(&record.descriptor.public_key);
+    for covered in
+        Coverage::read_with_records(archive, &old_state, &is_planned, observer)?.keys.into_values()
+    {
         sources.entry(covered.key.record.descriptor.public_key).or_default().push(covered);
     }
     let checker = EntryChecker::new(&old_state, &state);

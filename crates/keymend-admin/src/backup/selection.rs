@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use keymend_types::cluster::{ClusterState, KeyStatus, PolicyScope, Record};
 use keymend_types::key::CertifiedRecord;
 use keymend_types::transfer::ImportEntry;
-use keymend_types::{KeyId, Namespace};
+use keymend_types::{KeyId, Namespace, Seed};
 
 use super::carryover::{Carryover, Restriction, RestrictionIndex};
 use super::target::{Target, TargetFinder};
@@ -48,10 +48,11 @@ struct SelectedKey {
 type KeyRestrictions = BTreeMap<(KeyId, Namespace), Vec<Restriction>>;
 
 impl Selection {
-    /// Decides on `keys`, a subset of the archive's `all_keys`. `old_state` is that of their cluster, and
-    /// `state` that of the restoring one.
+    /// Decides on `keys`, a subset of the archive's. `archived_ids` has all archived keys with their public keys.
+    /// `old_state` is that of their cluster, and `state` that of the restoring one.
     pub fn select_keys(
-        (keys, all_keys): (&[&CertifiedRecord], &[&CertifiedRecord]),
+        keys: &[&CertifiedRecord],
+        archived_ids: &BTreeMap<Seed, Vec<(KeyId, Namespace)>>,
         (old_state, state): (&ClusterState, &ClusterState),
         inventory: &Inventory,
     ) -> Result<Self> {
@@ -64,13 +65,7 @@ impl Selection {
         let hidden_key_id = finder.find_hidden_restriction(&holds);
         let Remarks { omissions, warnings, duplicates } = &mut selection.remarks;
         let (mut arrived, mut destroyed) = (KeyRestrictions::new(), KeyRestrictions::new());
-        let (mut target_ids, mut archived_ids) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
-        for CertifiedRecord { record, .. } in all_keys {
-            archived_ids
-                .entry(record.descriptor.hash_public_key())
-                .or_default()
-                .push((record.key_id, record.descriptor.namespace));
-        }
+        let mut target_ids = BTreeSet::new();
         // Of the equivalent IDs of a key, the latest one is that in use.
         let mut keys = keys.to_vec();
         keys.sort_by_key(|key| std::cmp::Reverse(key.record.descriptor.creation_layout));

@@ -151,7 +151,5 @@ fn has_all_keys(state: &ClusterState, inventory: &Inventory) -> bool {
     let approved_count = sizes.iter().fold(0, |sum, (_, count)| count.saturating_add(sum));
     let destroyed_ids = (state.list_public_key_hashes().map(|(_, key_id)| key_id))
         .filter(|key_id| state.get_key_status(key_id) == KeyStatus::Destroyed);
-    let arrived: BTreeSet<_> =
-        inventory.imported_ids.iter().copied().chain(destroyed_ids).collect();
-    arrived.len() >= approved_count
+    inventory.count_imported_keys(destroyed_ids) >= approved_count
 }

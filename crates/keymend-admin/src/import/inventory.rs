@@ -28,13 +28,42 @@ use crate::text::format_list;
 
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(300);
 
-/// The keys of the cluster.
+/// The keys that an [`Inventory`] keeps, so that its size does not depend on the cluster's.
+#[derive(Default)]
+pub struct InventoryScope {
+    /// The holders of these seeds are asked for their shares.
+    pub queried_seeds: BTreeSet<Seed>,
+    /// A key is also kept if its seed, or the hash of its public key, is among these.
+    pub compared_seeds: BTreeSet<Seed>,
+}
+
+impl InventoryScope {
+    /// Selects `entries`, and every key that has the name or the public key of one.
+    pub fn from_entries(entries: &[ImportEntry]) -> Self {
+        Self {
+            queried_seeds: entries.iter().map(|entry| entry.key_id.get_seed()).collect(),
+            compared_seeds: entries
+                .iter()
+                .map(|entry| entry.descriptor.hash_public_key())
+                .collect(),
+        }
+    }
+
+    fn contains_key(&self, record: &KeyRecord) -> bool {
+        let seeds = [record.key_id.get_seed(), record.descriptor.hash_public_key()];
+        seeds
+            .iter()
+            .any(|seed| self.queried_seeds.contains(seed) || self.compared_seeds.contains(seed))
+    }
+}
+
+/// The keys of the cluster that are in an [`InventoryScope`], or that a record names.
 #[derive(Default)]
 pub struct Inventory {
     /// The keys of which a node has shown a valid certificate.
     pub key_ids: BTreeSet<KeyId>,
-    /// Those of them that an import or a restore has brought in.
-    pub imported_ids: BTreeSet<KeyId>,
+    /// The tags of all keys that an import or a restore has brought in, in the scope or not.
+    imported_tags: BTreeSet<u64>,
     /// The namespace of each key, by the hash of its public key.
     public_keys: BTreeMap<(Seed, KeyId), Namespace>,
     /// The highest settled version of each key.
@@ -66,25 +95,27 @@ pub enum Condition {
 
 impl Inventory {
     /// Lists all namespaces, because any of them can have a public key of the import (I3). Then asks
-    /// the holders of `seeds` for their shares.
+    /// the holders of the queried seeds for their shares.
     ///
     /// X3: a listing can fail, or lack unresolved keys. A restore proceeds without it, and then also asks for
     /// the keys that records name, whose restrictions a restored key with their public key inherits.
     pub async fn collect_keys(
         observer: &dyn Observer,
         client: &Client,
-        seeds: impl IntoIterator<Item = Seed>,
+        scope: InventoryScope,
         is_restore: bool,
     ) -> Result<Self> {
         let (mut inventory, progress) =
             (Self::default(), observer.start_stage("listing keys", None));
+        let recorded_ids = list_recorded_key_ids(&client.get_cluster_state());
         let add_page = |keys: Vec<KeyDetails>| {
             progress(keys.len());
-            keys.iter().for_each(|key| inventory.add_key(key));
+            keys.iter().for_each(|key| inventory.add_listed_key(key, &scope, &recorded_ids));
             Ok(true)
         };
-        let mut seeds = BTreeSet::from_iter(seeds);
-        match list_keys(client, None, add_page).await {
+        let result = list_keys(client, None, add_page).await;
+        let mut seeds = scope.queried_seeds;
+        match result {
             Err(error) if is_restore && error.downcast_ref().is_some_and(Error::is_retryable) => {
                 observer.report_note(&format!(
                     "warning: the keys cannot be listed, so only their holders are asked: {error:#}"
@@ -180,11 +211,33 @@ impl Inventory {
         }
     }
 
+    fn add_listed_key(
+        &mut self,
+        key: &CertifiedRecord,
+        scope: &InventoryScope,
+        recorded_ids: &BTreeSet<KeyId>,
+    ) {
+        match scope.contains_key(&key.record) || recorded_ids.contains(&key.record.key_id) {
+            true => self.add_key(key),
+            false => self.add_imported_tag(&key.record),
+        }
+    }
+
+    fn add_imported_tag(&mut self, record: &KeyRecord) {
+        self.imported_tags.extend(record.descriptor.is_imported().then(|| get_tag(&record.key_id)));
+    }
+
+    /// Returns a lower bound of the number of keys that are imported or among `other_ids`.
+    pub fn count_imported_keys(&self, other_ids: impl Iterator<Item = KeyId>) -> usize {
+        let other_tags: BTreeSet<_> = other_ids.map(|key_id| get_tag(&key_id)).collect();
+        self.imported_tags.union(&other_tags).count()
+    }
+
     /// The caller has verified `key`.
     fn add_key(&mut self, key: &CertifiedRecord) {
         let (key_id, version) = (key.record.key_id, key.record.compute_version_id());
         self.key_ids.insert(key_id);
-        self.imported_ids.extend(key.record.descriptor.is_imported().then_some(key_id));
+        self.add_imported_tag(&key.record);
         self.public_keys.insert(
             (key.record.descriptor.hash_public_key(), key_id),
             key.record.descriptor.namespace,
@@ -355,6 +408,11 @@ impl Inventory {
         let mut others = select_by_seed(&self.key_ids, entry.key_id.get_seed()).chain(duplicates);
         others.find(|other| *other != entry.key_id && entry.original.is_none())
     }
+}
+
+/// The end of a key ID is a hash of its descriptor.
+fn get_tag(key_id: &KeyId) -> u64 {
+    u64::from_le_bytes(*key_id.0.last_chunk().expect("a key ID has 40 bytes"))
 }
 
 /// Returns the holders of `seed` in all active layouts.

@@ -8,7 +8,7 @@ use keymend_types::cluster::{ClusterState, KeyStatus};
 use keymend_types::transfer::{ImportEntry, SignedImportKey};
 use keymend_types::{KeyId, NodeId};
 
-use super::inventory::{Condition, Inventory, list_possible_holders};
+use super::inventory::{Condition, Inventory, InventoryScope, list_possible_holders};
 use super::plan::Plan;
 use crate::Observer;
 use crate::backup::carryover::RestrictionIndex;
@@ -21,9 +21,9 @@ pub async fn update_progress(
     client: &Client,
     plan: &mut Plan,
 ) -> Result<BTreeMap<usize, String>> {
-    let seeds = plan.entries.iter().map(|entry| entry.key_id.get_seed());
+    let scope = InventoryScope::from_entries(&plan.entries);
     let inventory =
-        Inventory::collect_keys(observer, client, seeds, plan.import.is_restore).await?;
+        Inventory::collect_keys(observer, client, scope, plan.import.is_restore).await?;
     let (state, mut problems) = (client.get_cluster_state(), BTreeMap::new());
     for offset in 0..plan.entries.len() {
         let result = check_arrival(&state, &inventory, plan, &plan.entries[offset]);

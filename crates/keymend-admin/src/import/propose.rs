@@ -18,7 +18,7 @@ use super::duplicates::{EarlierImports, propose_comparison};
 use super::identity::{
     DefaultLayouts, build_entry, list_equivalent_entries, list_recorded_key_ids,
 };
-use super::inventory::{Condition, Inventory};
+use super::inventory::{Condition, Inventory, InventoryScope};
 use super::manifest::read_manifest;
 use super::plan::{EntryDetails, Plan};
 use crate::text::format_variant;
@@ -61,8 +61,8 @@ pub async fn propose_import(
     let mut inventory = Inventory::default();
     // `import run` repeats the check of conflicts, and finds the keys that need an original.
     if let Some(client) = client {
-        let seeds = entries.iter().map(|entry| entry.key_id.get_seed());
-        inventory = Inventory::collect_keys(observer, client, seeds, false).await?;
+        let scope = InventoryScope::from_entries(&entries);
+        inventory = Inventory::collect_keys(observer, client, scope, false).await?;
     }
     let recorded_key_ids = list_recorded_key_ids(&state);
     for entry in &mut entries {
@@ -255,7 +255,9 @@ pub async fn check_import(
             "the comparison with earlier imports needs a client with the permission read, or \
                  --earlier-manifest for each of them",
         )?;
-        inventory = Inventory::collect_keys(observer, &client, [], false).await?;
+        let mut scope = InventoryScope::from_entries(&entries);
+        scope.compared_seeds.append(&mut scope.queried_seeds);
+        inventory = Inventory::collect_keys(observer, &client, scope, false).await?;
     }
     earlier.check_entries(state, &entries, &inventory, observer)?;
     Ok(Import::clone(import))

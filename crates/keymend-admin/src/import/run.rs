@@ -1,6 +1,7 @@
 //! Sends the dealings of an import or a restore to the holders.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -25,7 +26,7 @@ use super::source::check_parity;
 use crate::cluster_status::ClusterStatus;
 use crate::{Error as AdminError, Observer, Outcome};
 
-/// The keys between two updates of the progress bar.
+/// The keys whose requests are in memory at once.
 const BATCH_SIZE: usize = 4096;
 
 /// Why one key has failed.
@@ -90,8 +91,7 @@ pub async fn run_import(
     let is_approved = approval.is_ok();
     if plan.list_unfinished_entries().count() > problems.len() {
         approval?;
-        let batch = build_batch(dealing_paths, client, &plan, &problems, &mut report).await?;
-        import_keys(observer, client, &mut plan, batch, &mut report).await;
+        import_keys(client, &mut plan, dealing_paths, &problems, &mut report, observer).await?;
     }
     let mut saving = Ok(());
     if plan.import.is_restore {
@@ -123,14 +123,15 @@ pub async fn run_import(
     Ok(Outcome { result: check_report(), report })
 }
 
-/// Returns the offset and the arguments of each unfinished key whose dealings fit its public key.
-async fn build_batch(
-    dealing_paths: &[PathBuf],
+/// Imports each unfinished key without one of `problems` whose dealings fit its public key.
+async fn import_keys(
     client: &Client,
-    plan: &Plan,
+    plan: &mut Plan,
+    dealing_paths: &[PathBuf],
     problems: &BTreeMap<usize, String>,
     report: &mut RunReport,
-) -> Result<Vec<(usize, ImportArguments)>> {
+    observer: &dyn Observer,
+) -> Result<()> {
     let (import_keys, _) = collect_import_keys(client, &plan.import).await?;
     let state = client.get_cluster_state();
     let recipients = ImportKeys::verify_keys(&state, &plan.import, &import_keys)?;
@@ -155,19 +156,39 @@ async fn build_batch(
         )?;
         Ok(arguments)
     };
-    let offsets = (0..plan.entries.len()).into_par_iter();
-    let offsets = offsets
-        .filter(|offset| !plan.details[*offset].is_finished && !problems.contains_key(offset));
-    let mut batch = Vec::new();
-    for (offset, result) in
-        offsets.map(|offset| (offset, build_arguments(offset))).collect::<Vec<_>>()
-    {
-        match result {
-            Ok(arguments) => batch.push((offset, arguments)),
-            Err(error) => report.failures.push(KeyFailure::new(&plan.entries[offset], error)),
+    let offsets: Vec<_> = (0..plan.entries.len())
+        .filter(|offset| !plan.details[*offset].is_finished && !problems.contains_key(offset))
+        .collect();
+    let (progress, mut imported_offsets) =
+        (observer.start_stage("importing", Some(offsets.len())), Vec::new());
+    let add_failure = |report: &mut RunReport, offset: usize, problem: &dyn Display| {
+        report.failures.push(KeyFailure::new(&plan.entries[offset], problem));
+    };
+    for chunk in offsets.chunks(BATCH_SIZE) {
+        let (mut sent_offsets, mut batch) = (Vec::new(), Vec::new());
+        for (&offset, result) in
+            chunk.iter().zip(chunk.par_iter().copied().map(build_arguments).collect::<Vec<_>>())
+        {
+            match result {
+                Ok(arguments) => {
+                    sent_offsets.push(offset);
+                    batch.push(arguments);
+                }
+                Err(error) => add_failure(report, offset, &error),
+            }
         }
+        let results = execute_in_rounds(batch, async |batch| client.import_keys(batch).await).await;
+        for (offset, result) in sent_offsets.into_iter().zip(results) {
+            match result {
+                Ok(_) => imported_offsets.push(offset),
+                Err(error) => add_failure(report, offset, &error),
+            }
+        }
+        progress(chunk.len());
     }
-    Ok(batch)
+    report.imported_count = imported_offsets.len();
+    imported_offsets.into_iter().for_each(|offset| plan.details[offset].is_finished = true);
+    Ok(())
 }
 
 /// Skips the dealings for import keys that their holders no longer have.
@@ -191,29 +212,6 @@ fn read_dealings(
         }
     }
     Ok(dealings)
-}
-
-async fn import_keys(
-    observer: &dyn Observer,
-    client: &Client,
-    plan: &mut Plan,
-    batch: Vec<(usize, ImportArguments)>,
-    report: &mut RunReport,
-) {
-    let progress = observer.start_stage("importing", Some(batch.len()));
-    for chunk in batch.chunks(BATCH_SIZE) {
-        let (offsets, arguments): (Vec<_>, _) = chunk.iter().cloned().unzip();
-        let results =
-            execute_in_rounds(arguments, async |batch| client.import_keys(batch).await).await;
-        for (offset, result) in offsets.into_iter().zip(results) {
-            plan.details[offset].is_finished = result.is_ok();
-            match result {
-                Ok(_) => report.imported_count += 1,
-                Err(error) => report.failures.push(KeyFailure::new(&plan.entries[offset], error)),
-            }
-        }
-        progress(chunk.len());
-    }
 }
 
 /// The client verifies each signature under the key that the key ID proves, which is the plan's.

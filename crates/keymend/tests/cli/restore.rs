@@ -555,3 +555,25 @@ async fn layout_of_a_restore_repeats_the_retirement_targets() {
     let history = workspace.run_command("cluster history");
     assert_eq!(history.matches("have reached layout 2").count(), 2, "{history}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn parts_of_an_archive_restore_each_key_once() {
+    let (old, _old_cluster) = Workspace::start_with_backup(5).await;
+    old.create_keys("--count 60");
+    old.export_keys();
+    let new = Workspace::new();
+    let _new_cluster = new.start_cluster(5).await;
+    let mut key_counts = Vec::new();
+    for part in ["2/3", "3/3", "1/3"] {
+        new.run_command(&format!("{} --part {part}", new.prepare_restore(old.get_directory())));
+        new.deal_plan(old.get_directory());
+        let report = new.run_json("backup restore run --plan plan 1 2 5");
+        key_counts.push(report["imported_count"].as_u64().unwrap());
+        new.run_command(&format!("backup restore enable --plan plan {APPROVAL}"));
+    }
+    assert_eq!(key_counts.iter().sum::<u64>(), 60, "{key_counts:?}");
+    assert_eq!(new.list_field("public_key"), old.list_field("public_key"));
+    new.assert_keys_sign(&new.list_field("key_id"));
+    let (_, error) = new.run_with_code(1, &new.prepare_restore(old.get_directory()));
+    assert!(error.contains("60 are intact"), "{error}");
+}

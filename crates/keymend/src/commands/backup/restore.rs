@@ -4,7 +4,8 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use keymend_admin::Outcome;
 use keymend_admin::backup::{
-    Archive, RestoreScope, deal_archived_keys, open_restore, propose_enabling, propose_restore,
+    Archive, ArchivePart, RestoreScope, deal_archived_keys, open_restore, propose_enabling,
+    propose_restore,
 };
 use keymend_admin::import::Plan;
 use keymend_types::{ClusterId, Namespace};
@@ -57,6 +58,9 @@ pub struct ProposeArguments {
     /// Restore only the keys of these namespaces
     #[arg(long, value_delimiter = ',')]
     namespace: Vec<Namespace>,
+    /// Restore only this part of the keys, such as 2/50, to limit the memory. Each part needs its own plan
+    #[arg(long, default_value = "1/1", value_name = "NUMBER/COUNT")]
+    part: ArchivePart,
     #[command(flatten)]
     proposal: ProposalArguments,
 }
@@ -97,7 +101,11 @@ impl ProposeArguments {
         let archive = Archive::open(&self.archive.archive)?;
         let session = self.proposal.approval.open_session(context).await?;
         let (client, terms) = (context.create_client()?, self.proposal.build_terms(context)?);
-        let scope = RestoreScope { from_cluster: self.from_cluster, namespaces: self.namespace };
+        let scope = RestoreScope {
+            from_cluster: self.from_cluster,
+            namespaces: self.namespace,
+            part: self.part,
+        };
         let Outcome { report, result } =
             propose_restore(&session, &client, &archive, &scope, terms, &context.output).await?;
         self.proposal.apply_proposal(context, &session, report).await.and(result)
