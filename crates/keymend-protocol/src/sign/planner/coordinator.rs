@@ -273,7 +273,7 @@ impl Planner {
     }
 
     /// Returns the delay that any attempt of the request has now, whoever signs.
-    fn measure_congestion(
+    pub(super) fn measure_congestion(
         &mut self,
         context: &Context,
         coordination: &SigningCoordination,

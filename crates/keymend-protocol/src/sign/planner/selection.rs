@@ -59,6 +59,8 @@ struct Candidate {
     preparation: Duration,
     /// Whether it has all that an attempt of 3 holders needs, and is under no suspicion.
     is_ready: bool,
+    /// Whether an attempt with it would expedite an ECDSA setup during its recovery.
+    is_rebuilding: bool,
     load: Duration,
 }
 
@@ -107,8 +109,17 @@ impl Planner {
         for (version, rank) in entry.get_committed().zip(1..) {
             let methods = self.schemes.list_methods(now, version, coordination.id);
             let method = *methods.last().expect("every scheme has a method for 3 signers");
-            let (candidates, silent_count) =
+            let (mut candidates, silent_count) =
                 self.list_candidates(context, version, method, coordination);
+            // R9: a setup costs as much as 10 signatures, so a hedge with one would add to its own cause.
+            let other_count = candidates.iter().filter(|holder| !holder.is_rebuilding).count();
+            if (THRESHOLD - 1..candidates.len()).contains(&other_count)
+                && now - coordination.admitted_at
+                    < context.limits.latency_target
+                        + 2 * self.measure_congestion(context, coordination)
+            {
+                candidates.retain(|holder| !holder.is_rebuilding);
+            }
             if silent_count > 0 && candidates.len() + silent_count >= THRESHOLD - 1 {
                 fallback = Selection::Silent;
             }
@@ -242,6 +253,7 @@ impl Planner {
                     preparation,
                     is_ready: now >= health.suspected_until
                         && (method == Method::Frost || health.is_recovered),
+                    is_rebuilding: !has_shares && !is_prepared && method == Method::EcdsaThree,
                     load: health.estimate_load(now) + silence + delay + preparation + jitter,
                 });
             } else {

@@ -382,7 +382,12 @@ impl Schemes {
             EcdsaMode::Baseline => VoleKind::Binary,
             EcdsaMode::Compact => VoleKind::Base16,
         };
-        let urgency = if is_paced { Urgency::Reserve } else { Urgency::Awaited };
+        // R9: a request that waits only lifts the pacing. A returning zone needs hundreds of setups.
+        let urgency = match *work {
+            _ if is_paced => Urgency::Reserve,
+            Work::Finish(..) => Urgency::Awaited,
+            _ => Urgency::Surplus,
+        };
         self.start_pair_job(context, peer_id, urgency, work.estimate_cost(), move || {
             let result =
                 work.run(&pair_context, kind, &mut entropy.create_generator(Purpose::EcdsaSetup));
