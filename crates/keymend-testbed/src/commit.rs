@@ -52,7 +52,7 @@ pub async fn commit_change(
                 tokio::time::sleep(rand::random_range(Duration::ZERO..=max_delay)).await;
                 client.sync_cluster_state().await?;
                 state = build_parent_state()?;
-                client.deliver_changes(list_heads(&state)).await?;
+                client.deliver_changes(list_prerequisites(&state)).await?;
                 committer.start_attempt(&state, get_unix_time_ms())
             }
             CommitStep::Done | CommitStep::Failed(CommitError::NoQuorum { .. }) => {
@@ -76,4 +76,16 @@ pub async fn submit_change(
 
 fn list_heads(state: &ClusterState) -> Vec<SignedChange> {
     state.get_log_heads().iter().filter_map(|head| state.get_log_entry(head)).cloned().collect()
+}
+
+/// Returns what the voters need for an entry that follows `state`. A request for entry 0 does not
+/// carry the other changes that it lists, such as the approvals of concurrent replacements.
+fn list_prerequisites(state: &ClusterState) -> Vec<SignedChange> {
+    if !state.get_log_heads().is_empty() {
+        return list_heads(state);
+    }
+    let uncommitted = state.list_uncommitted_changes().map(|(_, signed)| signed.clone());
+    uncommitted
+        .filter(|signed| signed.parse_body().is_ok_and(|change| change.is_pending_kind()))
+        .collect()
 }
