@@ -29,6 +29,8 @@ const MAX_UNAUTHENTICATED_BYTES: usize = 32 << 20;
 const MAX_DEFERRED_LENGTH: usize = 2 << 20;
 /// This many signing frames share the cost of a packet so well that they wait for no further one.
 const MAX_WAITING_FRAME_COUNT: usize = 32;
+/// The time constant of a link's rate of signing frames.
+const RATE_SMOOTHING_TIME: Duration = Duration::from_millis(100);
 
 /// R10: heartbeats are small, so an idle link would survive a path that drops full-size packets, until
 /// the first ECDSA message. Padding on its first write and at this interval makes it fail at once.
@@ -59,6 +61,9 @@ struct LinkState {
     padded_at: Option<Instant>,
     /// The signing frames since then.
     signing_frame_count: usize,
+    /// The recent signing frames per second, as of the write at `measured_at`.
+    signing_frame_rate: f32,
+    measured_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -108,6 +113,8 @@ impl LinkSet {
             written_at: None,
             padded_at: None,
             signing_frame_count: 0,
+            signing_frame_rate: 0.0,
+            measured_at: None,
         };
         self.links.insert(link_id, state);
         self.unauthenticated_ids.insert(link_id);
@@ -177,7 +184,8 @@ impl LinkSet {
     /// Writes the links that are due, and returns those that failed.
     ///
     /// A link is due when its frames are many or fill a segment, or the interval of their priority has
-    /// passed since its last write. So only a link with frequent frames delays any.
+    /// passed since its last write. Signing frames wait only on a link that averages at least one per
+    /// interval: on a quieter link, most would wait for the whole interval and still leave alone.
     pub fn flush_links(
         &mut self,
         now: Instant,
@@ -261,14 +269,22 @@ impl LinkState {
     fn get_write_time(&self, now: Instant, get_interval: impl Fn(Priority) -> Duration) -> Instant {
         let has_signing_frames = self.signing_frame_count > 0;
         let priority = if has_signing_frames { Priority::Signing } else { Priority::Background };
+        let interval = get_interval(priority);
+        if has_signing_frames && self.signing_frame_rate * interval.as_secs_f32() < 1.0 {
+            return now;
+        }
         let written_at = self.written_at.filter(|_| {
             self.signing_frame_count < MAX_WAITING_FRAME_COUNT
                 && self.link.get_queued_length() < SEGMENT_LENGTH
         });
-        written_at.map_or(now, |time| time + get_interval(priority))
+        written_at.map_or(now, |time| time + interval)
     }
 
     fn write_frames(&mut self, now: Instant) -> io::Result<()> {
+        let elapsed = now - self.measured_at.replace(now).unwrap_or(now);
+        self.signing_frame_rate = (RATE_SMOOTHING_TIME.as_secs_f32() * self.signing_frame_rate
+            + self.signing_frame_count as f32)
+            / (RATE_SMOOTHING_TIME + elapsed).as_secs_f32();
         (self.flush, self.written_at, self.signing_frame_count) = (Flush::NotNeeded, None, 0);
         if self.padded_at.is_none_or(|time| now - time >= PADDING_INTERVAL) {
             self.padded_at = Some(now);
@@ -341,15 +357,35 @@ mod tests {
         }
     }
 
+    fn create_signing_frame() -> Frame {
+        let message = SignMessage::Probe { sent_us: 0 }.into();
+        Frame { state_tag: 0, load: Default::default(), message }
+    }
+
+    #[tokio::test]
+    async fn signing_frames_wait_only_on_a_link_with_one_per_interval() {
+        for (gap_ms, expects_wait) in [(30, false), (11, false), (8, true)] {
+            let (mut links, _events) = create_link_set();
+            let (link_id, _receiver) = open_link(&mut links).await;
+            let start = Instant::now();
+            // The last frame follows its predecessor within the interval.
+            let times_ms = (0..100).map(|index| index * gap_ms).chain([99 * gap_ms + 1]);
+            for (index, time_ms) in times_ms.enumerate() {
+                let interval = Duration::from_millis(if index < 100 { 0 } else { 10 });
+                links.send_frame(link_id, &create_signing_frame());
+                let now = start + Duration::from_millis(time_ms);
+                assert!(links.flush_links(now, |_| interval).is_empty());
+            }
+            assert_eq!(links.get_flush_deadline().is_some(), expects_wait, "gap_ms {gap_ms}");
+        }
+    }
+
     #[tokio::test]
     async fn writes_a_link_at_once_and_then_once_per_interval() {
         let (mut links, _events) = create_link_set();
         let (link_id, _receiver) = open_link(&mut links).await;
-        let frame = Frame {
-            state_tag: 0,
-            load: Default::default(),
-            message: SignMessage::Probe { sent_us: 0 }.into(),
-        };
+        links.links.get_mut(&link_id).unwrap().signing_frame_rate = 1000.0;
+        let frame = create_signing_frame();
         let (start, interval) = (Instant::now(), Duration::from_millis(10));
         for (elapsed_ms, expected_deadline) in [(0, None), (1, Some(start + interval)), (10, None)]
         {
