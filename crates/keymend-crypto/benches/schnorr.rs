@@ -1,7 +1,7 @@
 //! The time of each step of Schnorr signing, dealing and repair, on one thread.
 //!
 //! Run `cargo bench -p keymend-crypto --bench schnorr`, and add `--features library-arithmetic` for
-//! the portable back end. `benchmarks/peers` times whole protocol runs.
+//! the portable back end, or `-- adx` for that of a processor without IFMA. `benchmarks/peers` times whole protocol runs.
 
 use std::{hint::black_box, time::Instant};
 
@@ -37,6 +37,9 @@ impl Samples {
 }
 
 fn main() -> Result<()> {
+    if std::env::args().any(|argument| argument == "adx") {
+        keymend_crypto::exclude_vector_arithmetic();
+    }
     let mut samples = Samples::default();
     for _ in 0..SAMPLE_COUNT {
         measure_identity(&mut samples)?;

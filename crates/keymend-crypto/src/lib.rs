@@ -26,7 +26,7 @@ mod tests;
 pub mod transfer;
 
 pub use error::{Error, Result};
-pub use group::{get_arithmetic_name, select_library_arithmetic};
+pub use group::{exclude_vector_arithmetic, get_arithmetic_name, select_library_arithmetic};
 pub use index::{HOLDER_COUNT, Quorum, ShareIndex, THRESHOLD};
 pub use point::{Commitments, PointBytes};
 pub use scheme::{Curve, Scheme};

@@ -139,10 +139,15 @@ impl AuditConfig {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Arithmetic {
-    /// keymend's vector code on a processor with AVX-512 IFMA, and otherwise the libraries.
+    /// keymend's vector code on a processor with AVX-512 IFMA, its ADX code on other x86-64
+    /// processors since Broadwell and Zen, and otherwise the libraries.
     #[default]
     #[serde(alias = "AUTO")]
     Auto,
+    /// Like `Auto` on a processor without AVX-512 IFMA. It is slower where IFMA exists. Select it to
+    /// estimate the capacity of such machines on one that has it. See journal/adx-arithmetic.md.
+    #[serde(alias = "ADX")]
+    Adx,
     /// Always the libraries, which take about 4 times as long as the vector code. Select it if policy
     /// allows only third-party curve arithmetic. See journal/vector-arithmetic-checks.md.
     #[serde(alias = "LIBRARY")]

@@ -78,8 +78,10 @@ fn load_inputs(config: &Config) -> Result<(StartFile, SealingKey), NodeError> {
     if keymend_crypto::USES_STAND_IN_ARITHMETIC {
         return Err(NodeError::StandInArithmetic);
     }
-    if config.arithmetic == Arithmetic::Library {
-        keymend_crypto::select_library_arithmetic();
+    match config.arithmetic {
+        Arithmetic::Auto => {}
+        Arithmetic::Adx => keymend_crypto::exclude_vector_arithmetic(),
+        Arithmetic::Library => keymend_crypto::select_library_arithmetic(),
     }
     Ok((StartFile::load(&config.cluster_file)?, config.load_sealing_key()?))
 }

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Curve, PointBytes,
-    group::{Group, HashToGroup, Scalar as _, dispatch},
+    group::{Group, HashToGroup, Scalar as _, dispatch_hashed},
 };
 
 type EncodedPoint = [u8; 32];
@@ -39,8 +39,7 @@ impl BaseOtReceiver {
     /// Samples `Δ` and creates the request. `context` must be unique to this batch.
     pub(super) fn start(context: &Digest, rng: &mut impl CryptoRng) -> Self {
         let (delta, secrets) = (Box::new(sample_bytes(rng)), sample_secrets(rng));
-        let requests =
-            dispatch!(const Ed25519, G => create_requests::<G>(context, &delta, &secrets, rng));
+        let requests = dispatch_hashed!(G => create_requests::<G>(context, &delta, &secrets, rng));
         Self { delta, secrets, requests }
     }
 
@@ -52,7 +51,7 @@ impl BaseOtReceiver {
     /// Derives the chosen seeds. Returns `None` if `response` is malformed.
     pub(super) fn finish(self, exchange_id: &Digest, response: &[u8]) -> Option<SenderSeeds> {
         let responses = split_points(response, BASE_OT_COUNT)?;
-        let shared_points = dispatch!(const Ed25519, G => {
+        let shared_points = dispatch_hashed!(G => {
             compute_shared_points::<G>(&self.secrets, decode_points::<G>(responses)?)?
         });
         Some(SenderSeeds::from_fn(&self.delta, |index| {
@@ -73,7 +72,7 @@ pub(super) fn answer_request(
 ) -> Option<(ReceiverSeeds, Vec<u8>)> {
     let (requests, _) = split_points(request, 2 * BASE_OT_COUNT)?.as_chunks::<2>();
     let secrets = sample_secrets(rng);
-    let (shared_points, responses) = dispatch!(const Ed25519, G => {
+    let (shared_points, responses) = dispatch_hashed!(G => {
         let [first, second] = [0, 1].map(|choice| {
             compute_shared_points::<G>(&secrets, recover_public_keys::<G>(context, requests, choice)?)
         });

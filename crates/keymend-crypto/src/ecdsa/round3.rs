@@ -152,7 +152,7 @@ impl AwaitingRound2 {
             })
         };
         // The vector back end computes 4 products at once. In the library, a short public one is cheaper.
-        let is_sequential = Backend::select_current() == Backend::Library;
+        let is_sequential = Backend::select_current().uses_libsecp256k1();
         let (mut terms, mut term_counts) = (Vec::with_capacity(4), Vec::new());
         for (position, check) in cases() {
             let (factor, inputs) = (peers[position].vole.secrets.factor, points.inputs[position]);

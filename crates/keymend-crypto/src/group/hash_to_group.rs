@@ -1,4 +1,4 @@
-//! Hashing to edwards25519 on every back end.
+//! Hashing to edwards25519.
 
 use curve25519_dalek::EdwardsPoint;
 use sha2::Sha512;
@@ -36,3 +36,27 @@ impl HashToGroup for StandIn<library::Ed25519> {
         inputs.iter().copied().map(curve25519_dalek::Scalar::from_bytes_mod_order).collect()
     }
 }
+
+/// Evaluates `$body` with the type `$group` bound to the current back end's [`HashToGroup`].
+///
+/// The ADX back end has none: it decodes in variable time, and multiplies a variable point slowly.
+macro_rules! dispatch_hashed {
+    ($group:ident => $body:expr) => {
+        match $crate::group::Backend::select_current() {
+            #[cfg(target_arch = "x86_64")]
+            $crate::group::Backend::Vector => {
+                type $group = $crate::group::vector::Ed25519;
+                $body
+            }
+            $crate::group::Backend::StandIn => {
+                type $group = $crate::group::StandIn<$crate::group::library::Ed25519>;
+                $body
+            }
+            _ => {
+                type $group = $crate::group::library::Ed25519;
+                $body
+            }
+        }
+    };
+}
+pub(crate) use dispatch_hashed;

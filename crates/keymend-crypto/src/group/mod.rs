@@ -1,5 +1,14 @@
 //! The group abstraction over which the protocols are written, and the choice of back end.
 
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod adx;
+mod comb;
+#[cfg(all(test, target_arch = "x86_64"))]
+mod comparison;
+#[cfg(target_arch = "x86_64")]
+mod constants;
+#[cfg(target_arch = "x86_64")]
+mod division_steps;
 mod hash_to_group;
 pub(crate) mod library;
 mod scalar;
@@ -12,7 +21,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering},
 };
 
-pub(crate) use hash_to_group::HashToGroup;
+pub(crate) use hash_to_group::{HashToGroup, dispatch_hashed};
 pub(crate) use scalar::Scalar;
 pub(crate) use stand_in::StandIn;
 
@@ -135,11 +144,23 @@ pub(crate) trait Group: Sized + 'static {
     }
 }
 
+/// A secp256k1 whose square root is slow enough that peers send y-coordinates as hints.
+pub(crate) trait HintedGroup: Group<Scalar = k256::Scalar> {
+    /// Returns the encoding of `scalar·G` and its y-coordinate, in constant time.
+    fn encode_generator_multiple_with_y(scalar: &k256::Scalar) -> (PointBytes, [u8; 32]);
+
+    /// Decodes `encoding` without a square root. Returns `None` unless `y` is its y-coordinate.
+    fn decode_point_with_y(encoding: &PointBytes, y: &[u8; 32]) -> Option<Self::Point>;
+}
+
 /// An implementation of both curves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Backend {
     /// `curve25519-dalek`, libsecp256k1 and `k256`.
     Library,
+    /// 64-bit limbs with ADX and BMI2.
+    #[cfg(target_arch = "x86_64")]
+    Adx,
     /// AVX-512 IFMA.
     #[cfg(target_arch = "x86_64")]
     Vector,
@@ -149,6 +170,13 @@ pub(crate) enum Backend {
 
 static REQUIRES_LIBRARY: AtomicBool = AtomicBool::new(cfg!(feature = "library-arithmetic"));
 
+static EXCLUDES_VECTOR: AtomicBool = AtomicBool::new(false);
+
+/// Makes this process select its later curve arithmetic as on a processor without AVX-512 IFMA.
+pub fn exclude_vector_arithmetic() {
+    EXCLUDES_VECTOR.store(true, Ordering::Relaxed);
+}
+
 /// Makes this process use the libraries for all later curve arithmetic, on any processor.
 ///
 /// A key that was prepared earlier keeps its back end.
@@ -156,10 +184,12 @@ pub fn select_library_arithmetic() {
     REQUIRES_LIBRARY.store(true, Ordering::Relaxed);
 }
 
-/// Returns the back end that this process uses: `library`, `vector` or `stand-in`.
+/// Returns the back end that this process uses: `library`, `adx`, `vector` or `stand-in`.
 pub fn get_arithmetic_name() -> &'static str {
     match Backend::select_current() {
         Backend::Library => "library",
+        #[cfg(target_arch = "x86_64")]
+        Backend::Adx => "adx",
         #[cfg(target_arch = "x86_64")]
         Backend::Vector => "vector",
         Backend::StandIn => "stand-in",
@@ -188,10 +218,24 @@ impl Backend {
     #[inline]
     pub(crate) fn select_fastest() -> Self {
         #[cfg(target_arch = "x86_64")]
-        if !REQUIRES_LIBRARY.load(Ordering::Relaxed) && vector::is_supported() {
-            return Self::Vector;
+        if !REQUIRES_LIBRARY.load(Ordering::Relaxed) {
+            if !EXCLUDES_VECTOR.load(Ordering::Relaxed) && vector::is_supported() {
+                return Self::Vector;
+            }
+            if adx::is_supported() {
+                return Self::Adx;
+            }
         }
         Self::Library
+    }
+
+    /// Returns whether libsecp256k1 multiplies the variable points of secp256k1, one at a time.
+    pub(crate) fn uses_libsecp256k1(self) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        if self == Self::Adx {
+            return true;
+        }
+        self == Self::Library
     }
 }
 
@@ -201,6 +245,11 @@ macro_rules! dispatch {
         match $crate::group::Backend::select_current() {
             $crate::group::Backend::Library => {
                 type $group = $crate::group::library::$curve;
+                $body
+            }
+            #[cfg(target_arch = "x86_64")]
+            $crate::group::Backend::Adx => {
+                type $group = $crate::group::adx::$curve;
                 $body
             }
             #[cfg(target_arch = "x86_64")]
@@ -222,3 +271,21 @@ macro_rules! dispatch {
     };
 }
 pub(crate) use dispatch;
+
+/// Evaluates `$body` with the type `$group` bound to the fastest [`HintedGroup`] that may be used.
+macro_rules! dispatch_hinted {
+    ($group:ident => $body:expr) => {
+        match $crate::group::Backend::select_current() {
+            #[cfg(target_arch = "x86_64")]
+            $crate::group::Backend::Adx => {
+                type $group = $crate::group::adx::Secp256k1;
+                $body
+            }
+            _ => {
+                type $group = $crate::group::library::Secp256k1;
+                $body
+            }
+        }
+    };
+}
+pub(crate) use dispatch_hinted;

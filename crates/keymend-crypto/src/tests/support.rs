@@ -29,6 +29,10 @@ pub fn run_on_backend<T>(backend: Backend, test: impl FnOnce(&mut ChaCha8Rng) ->
 
 fn list_real_backends() -> Vec<Backend> {
     let mut backends = vec![Backend::Library, Backend::select_fastest()];
+    #[cfg(target_arch = "x86_64")]
+    if crate::group::adx::is_supported() {
+        backends.insert(1, Backend::Adx);
+    }
     backends.dedup();
     backends
 }

@@ -6,7 +6,7 @@
 use std::{arch::asm, cell::Cell, hint::black_box, ptr};
 
 use super::support::run_on_backend;
-use crate::group::{Backend, vector};
+use crate::group::Backend;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Trace {
@@ -52,10 +52,11 @@ fn record_trace(operation: &dyn Fn()) -> Trace {
     TRACE.get()
 }
 
-/// Returns whether `operation` runs the same instructions for all `secrets`, on the vector back end.
+/// Returns whether `operation` runs the same instructions for all `secrets`, on the fastest back end.
 pub fn are_traces_equal<S, T>(name: &str, secrets: &[S], operation: impl Fn(&S) -> T) -> bool {
-    assert!(vector::is_supported(), "the test needs AVX-512 IFMA");
-    let traces: Vec<_> = run_on_backend(Backend::Vector, |_| {
+    let backend = Backend::select_fastest();
+    assert!(backend != Backend::Library, "the test needs ADX or AVX-512 IFMA");
+    let traces: Vec<_> = run_on_backend(backend, |_| {
         // The first call builds tables and detects processor features.
         black_box(operation(&secrets[0]));
         let trace_secret = |secret| record_trace(&|| drop(black_box(operation(black_box(secret)))));

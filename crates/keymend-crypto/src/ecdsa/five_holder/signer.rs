@@ -8,7 +8,7 @@ use super::{OWN_TRIPLE_COUNT, SigningRequest, TripleSeed, list_own_triples};
 use crate::{
     Curve, Error, HOLDER_COUNT, PointBytes, Quorum, ShareIndex, VerifiedShare,
     ecdsa::{Fragment, hash::reduce_bytes, signer::compute_points},
-    group::{Backend, Group, Scalar as _, dispatch, library::Secp256k1},
+    group::{Backend, Group, HintedGroup, Scalar as _, dispatch, dispatch_hinted},
 };
 
 /// `λ_i`: the Lagrange coefficients at 0 of the indexes 1 to 5, for a polynomial of degree 4.
@@ -22,7 +22,7 @@ pub struct NonceMessage {
     pub context: [u8; 32],
     /// The sender's nonce share times the generator, `R_i`.
     pub point: PointBytes,
-    /// A hint that saves the library back end a square root. A wrong one is ignored.
+    /// A hint that saves a back end without IFMA a square root. A wrong one is ignored.
     pub y_coordinate: Option<[u8; 32]>,
 }
 
@@ -121,8 +121,9 @@ impl AwaitingPoints {
             shares.denominator_zero += select_term(scalars[2], scalars[3]);
             shares.numerator_zero += select_term(scalars[4], scalars[5]);
         }
-        let (point, y_coordinate) = if Backend::select_current() == Backend::Library {
-            let (point, y_coordinate) = Secp256k1::encode_generator_multiple_with_y(&shares.nonce);
+        let (point, y_coordinate) = if Backend::select_current().uses_libsecp256k1() {
+            let (point, y_coordinate) =
+                dispatch_hinted!(G => G::encode_generator_multiple_with_y(&shares.nonce));
             (point, Some(y_coordinate))
         } else {
             (compute_points([shares.nonce])[0], None)
@@ -151,11 +152,8 @@ impl AwaitingPoints {
             }
             messages[peer.to_offset()] = message;
         }
-        let decode_with_hint = |message: &&NonceMessage| {
-            Secp256k1::decode_point_with_y(&message.point, message.y_coordinate.as_ref()?)
-        };
-        let nonce_point = match messages.iter().map(decode_with_hint).collect::<Option<Vec<_>>>() {
-            Some(points) => interpolate_nonce_point::<Secp256k1>(&points),
+        let nonce_point = match dispatch_hinted!(G => interpolate_with_hints::<G>(messages)) {
+            Some(result) => result,
             None => dispatch!(const Secp256k1, G => {
                 let points = G::decode_by_sender(&messages.map(|message| message.point), 1)
                     .map_err(|offset| RoundError::InvalidPoint(ShareIndex::ALL[offset]))?;
@@ -183,6 +181,16 @@ impl AwaitingPoints {
             denominator: denominator.to_bytes().into(),
         })
     }
+}
+
+/// Returns `None` unless each of `messages` has a correct hint.
+fn interpolate_with_hints<G: HintedGroup>(
+    messages: [&NonceMessage; HOLDER_COUNT],
+) -> Option<Result<PointBytes, RoundError>> {
+    let decode_with_hint =
+        |message: &NonceMessage| G::decode_point_with_y(&message.point, &message.y_coordinate?);
+    let points = messages.into_iter().map(decode_with_hint).collect::<Option<Vec<_>>>()?;
+    Some(interpolate_nonce_point::<G>(&points))
 }
 
 /// Checks that `points` are `R_1` to `R_5` of a polynomial of degree 2, and returns `R_0`.

@@ -2,7 +2,7 @@
 
 mod comb;
 mod ed25519;
-mod secp256k1;
+pub(super) mod secp256k1;
 #[cfg(test)]
 pub(super) mod tests;
 

@@ -19,7 +19,11 @@ use secp256k1::{
 use subtle::ConditionallySelectable;
 use zeroize::Zeroizing;
 
-use crate::{Error, PointBytes, Result, group::Group, signature::join_halves};
+use crate::{
+    Error, PointBytes, Result,
+    group::{Group, HintedGroup},
+    signature::join_halves,
+};
 
 /// The curve secp256k1.
 pub(crate) struct Secp256k1;
@@ -67,9 +71,12 @@ impl Group for Secp256k1 {
         (terms.iter().zip(&points))
             .map(|((scalar, _), point)| {
                 export_point(point).map_or(ProjectivePoint::IDENTITY, |point| {
-                    multiply_secret(scalar, ProjectivePoint::IDENTITY, |secret| {
-                        import_coordinates(&*Zeroizing::new(shared_secret_point(&point, secret)))
-                    })
+                    multiply_key_secret(
+                        scalar,
+                        &point,
+                        ProjectivePoint::IDENTITY,
+                        import_coordinates,
+                    )
                 })
             })
             .collect()
@@ -77,7 +84,9 @@ impl Group for Secp256k1 {
 
     fn combine_vartime(terms: &[(Scalar, ProjectivePoint)]) -> ProjectivePoint {
         if let [(scalar, point)] = terms {
-            return multiply_vartime(scalar, point).map_or(ProjectivePoint::IDENTITY, import_point);
+            let [point] = ProjectivePoint::batch_normalize_vartime(&[*point]);
+            let product = export_point(&point).and_then(|key| multiply_key_vartime(scalar, key));
+            return product.map_or(ProjectivePoint::IDENTITY, import_point);
         }
         let terms: Vec<_> = terms.iter().map(|&(scalar, point)| (point, scalar)).collect();
         ProjectivePoint::lincomb_vartime(terms.as_slice())
@@ -88,19 +97,19 @@ impl Group for Secp256k1 {
         scalar: &Scalar,
         point: &ProjectivePoint,
     ) -> ProjectivePoint {
-        combine_by_recovery(generator_scalar, scalar, point).map_or_else(
-            || {
-                Self::multiply_generator(generator_scalar)
-                    + Self::combine_vartime(&[(*scalar, *point)])
-            },
-            import_point,
-        )
+        combine_by_recovery(generator_scalar, scalar, &Self::encode_point_vartime(point))
+            .map_or_else(
+                || {
+                    Self::multiply_generator(generator_scalar)
+                        + Self::combine_vartime(&[(*scalar, *point)])
+                },
+                import_point,
+            )
     }
 }
 
-impl Secp256k1 {
-    /// Returns the encoding of `scalar·G` and its y-coordinate, in constant time.
-    pub(crate) fn encode_generator_multiple_with_y(scalar: &Scalar) -> (PointBytes, [u8; 32]) {
+impl HintedGroup for Secp256k1 {
+    fn encode_generator_multiple_with_y(scalar: &Scalar) -> (PointBytes, [u8; 32]) {
         let multiply = |secret: &SecretKey| derive_public_key(secret).serialize_uncompressed();
         let bytes = multiply_secret(scalar, [0; 65], multiply);
         let mut encoding = *bytes.first_chunk().expect("an encoding is shorter");
@@ -108,11 +117,7 @@ impl Secp256k1 {
         (PointBytes(encoding), *bytes.last_chunk().expect("a coordinate is shorter"))
     }
 
-    /// Decodes `encoding` without a square root. Returns `None` unless `y` is its y-coordinate.
-    pub(crate) fn decode_point_with_y(
-        encoding: &PointBytes,
-        y: &[u8; 32],
-    ) -> Option<ProjectivePoint> {
+    fn decode_point_with_y(encoding: &PointBytes, y: &[u8; 32]) -> Option<ProjectivePoint> {
         let [prefix, x @ ..] = encoding.0;
         let point = AffinePoint::from_coordinates(&x.into(), y.into()).into_option()?;
         (prefix == 2 | y[31] & 1).then(|| point.into())
@@ -139,11 +144,22 @@ fn import_coordinates(coordinates: &[u8]) -> ProjectivePoint {
     point.expect("libsecp256k1 returns points on the curve").into()
 }
 
-/// Returns `scalar·point`, or `None` if it is the identity.
-fn multiply_vartime(scalar: &Scalar, point: &ProjectivePoint) -> Option<PublicKey> {
-    let [point] = ProjectivePoint::batch_normalize_vartime(&[*point]);
+/// Returns `scalar·key` in constant time. `import` takes `x` and `y`, as 32 big-endian bytes each.
+pub(in crate::group) fn multiply_key_secret<P: ConditionallySelectable>(
+    scalar: &Scalar,
+    key: &PublicKey,
+    identity: P,
+    import: fn(&[u8]) -> P,
+) -> P {
+    multiply_secret(scalar, identity, |secret| {
+        import(&*Zeroizing::new(shared_secret_point(key, secret)))
+    })
+}
+
+/// Returns `scalar·key`, or `None` if it is the identity.
+pub(in crate::group) fn multiply_key_vartime(scalar: &Scalar, key: PublicKey) -> Option<PublicKey> {
     let factor = secp256k1::Scalar::from_be_bytes(scalar.to_bytes().into());
-    export_point(&point)?.mul_tweak(&factor.expect("a scalar is less than the group order")).ok()
+    key.mul_tweak(&factor.expect("a scalar is less than the group order")).ok()
 }
 
 /// Returns `generator_scalar·G + scalar·point` with shared doublings, in variable time.
@@ -151,15 +167,15 @@ fn multiply_vartime(scalar: &Scalar, point: &ProjectivePoint) -> Option<PublicKe
 /// libsecp256k1 exports that only as the recovery of an ECDSA key, which is `(s·R - m·G) / r` for the
 /// point `R` whose `x` is `r`. The result is `None` if the sum or the second term is the identity, or
 /// `x` is not a nonzero scalar.
-fn combine_by_recovery(
+pub(in crate::group) fn combine_by_recovery(
     generator_scalar: &Scalar,
     scalar: &Scalar,
-    point: &ProjectivePoint,
+    point: &PointBytes,
 ) -> Option<PublicKey> {
-    let [point] = ProjectivePoint::batch_normalize_vartime(&[*point]);
-    let r = Scalar::from_repr(point.x()).into_option()?;
+    let [prefix, x @ ..] = point.0;
+    let r = Scalar::from_repr(x.into()).into_option()?;
     let signature = join_halves(&r.to_bytes().into(), &(r * scalar).to_bytes().into());
-    let recovery_id = if point.y_is_odd().into() { RecoveryId::One } else { RecoveryId::Zero };
+    let recovery_id = if prefix == 3 { RecoveryId::One } else { RecoveryId::Zero };
     let digest = Message::from_digest((-r * generator_scalar).to_bytes().into());
     RecoverableSignature::from_compact(&signature, recovery_id).ok()?.recover_ecdsa(digest).ok()
 }

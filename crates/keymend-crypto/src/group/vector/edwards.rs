@@ -16,14 +16,8 @@ use super::{
     multiply::{Digits, Table, shift_windows},
 };
 use crate::PointBytes;
+use crate::group::constants::{EDWARDS_D, SQRT_MINUS_ONE, TWICE_EDWARDS_D, raise_to_edwards_root};
 
-/// The curve constant, `-121665 / 121666`.
-const D: U256 =
-    U256::from_be_hex("52036cee2b6ffe738cc740797779e89800700a4d4141d8ab75eb4dca135978a3");
-const TWICE_D: U256 =
-    U256::from_be_hex("2406d9dc56dffce7198e80f2eef3d13000e0149a8283b156ebd69b9426b2f159");
-const SQRT_MINUS_ONE: U256 =
-    U256::from_be_hex("2b8324804fc1df0b2b4d00993dfbd7a72f431806ad2fe478c4ee1b274a0ea0b0");
 const TWO: U256 = U256::from_u8(2);
 
 /// The curve edwards25519 over the field of `2^255 - 19`.
@@ -95,7 +89,7 @@ impl VectorCurve for Edwards {
     /// Returns `(Y - X, Y + X, 2Z, 2dT)`.
     #[inline(always)]
     fn prepare_addends(points: PointPair<Self>) -> AddendPair<Self> {
-        let factors = const { Reduced::from_pattern([U256::ONE, U256::ONE, TWO, TWICE_D]) };
+        let factors = const { Reduced::from_pattern([U256::ONE, U256::ONE, TWO, TWICE_EDWARDS_D]) };
         combine_x_and_y(points).multiply_reduced(factors)
     }
 
@@ -153,8 +147,12 @@ impl VectorCurve for Edwards {
     fn decompress_lanes(y: Reduced<Self>, odd_mask: u8) -> ([Reduced<Self>; 4], u8) {
         let y_squared = y.multiply_reduced(y);
         let u = (y_squared - Reduced::ONE).reduce_limbs();
-        let v = (y_squared * const { Reduced::from_pattern([D; 4]) } + Reduced::ONE).reduce_limbs();
-        let root = u.multiply_reduced(raise_to_root_exponent(u.multiply_reduced(v)));
+        let v = (y_squared * const { Reduced::from_pattern([EDWARDS_D; 4]) } + Reduced::ONE)
+            .reduce_limbs();
+        let root = u.multiply_reduced(raise_to_edwards_root(
+            u.multiply_reduced(v),
+            Reduced::square_and_multiply,
+        ));
         let product = root.multiply_reduced(root) * v;
         let (is_root, is_negated_root) = ((product - u).find_zeros(), (product + u).find_zeros());
         let rotated = root.multiply_reduced(const { Reduced::from_pattern([SQRT_MINUS_ONE; 4]) });
@@ -168,7 +166,8 @@ impl VectorCurve for Edwards {
     /// `p - 2 = 8·(p - 5) / 8 + 3`.
     #[inline(always)]
     fn invert_lanes(values: Reduced<Self>) -> Reduced<Self> {
-        raise_to_root_exponent(values).square_and_multiply(3, values.square_and_multiply(1, values))
+        raise_to_edwards_root(values, Reduced::square_and_multiply)
+            .square_and_multiply(3, values.square_and_multiply(1, values))
     }
 }
 
@@ -184,17 +183,4 @@ fn combine_x_and_y(points: PointPair<Edwards>) -> Reduced<Edwards> {
 fn multiply_factors(factors: Unreduced<Edwards>) -> PointPair<Edwards> {
     let factors = factors.reduce_limbs();
     factors.shuffle_lanes([0, 2, 1, 0]) * factors.shuffle_lanes([1, 3, 2, 3])
-}
-
-/// Raises to `(p - 5) / 8 = 2^252 - 3`. The exponent of `ones_n` is `2^n - 1`.
-#[inline(always)]
-fn raise_to_root_exponent(base: Reduced<Edwards>) -> Reduced<Edwards> {
-    let ones_2 = base.square_and_multiply(1, base);
-    let ones_5 = ones_2.square_and_multiply(2, ones_2).square_and_multiply(1, base);
-    let ones_10 = ones_5.square_and_multiply(5, ones_5);
-    let ones_20 = ones_10.square_and_multiply(10, ones_10);
-    let ones_50 = ones_20.square_and_multiply(20, ones_20).square_and_multiply(10, ones_10);
-    let ones_100 = ones_50.square_and_multiply(50, ones_50);
-    let ones_250 = ones_100.square_and_multiply(100, ones_100).square_and_multiply(50, ones_50);
-    ones_250.square_and_multiply(2, base)
 }

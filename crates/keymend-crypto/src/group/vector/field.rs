@@ -11,6 +11,7 @@ use std::{
 use k256::elliptic_curve::bigint::U256;
 
 use super::lanes::Lanes;
+use crate::group::constants::extract_bits;
 
 pub(super) const LIMB_COUNT: usize = 5;
 
@@ -46,15 +47,6 @@ pub(crate) trait Modulus: Copy + Send + Sync + 'static {
 #[inline(always)]
 pub(super) fn keep_low_bits(value: Lanes, bit_count: u32) -> Lanes {
     value & Lanes::splat((1 << bit_count) - 1)
-}
-
-/// Returns the digit of `value` at `position` in radix `2^bit_count`.
-#[inline(always)]
-pub(super) const fn extract_bits(value: &U256, position: usize, bit_count: u32) -> u64 {
-    let (start, words) = (position * bit_count as usize, value.as_words());
-    let next_word = if start < 192 { words[start / 64 + 1] } else { 0 };
-    let window = (next_word as u128) << 64 | words[start / 64] as u128;
-    (window >> (start % 64)) as u64 & ((1 << bit_count) - 1)
 }
 
 /// Carries from each limb into the next. The top limb keeps its excess.

@@ -1,24 +1,13 @@
-//! Variable-time field inversion with the division steps of Bernstein and Yang (2019).
-//!
-//! An exponentiation is a chain of 265 dependent multiplications. This takes about 9 rounds of
-//! 60 division steps on single words, and serves public values only.
+//! Variable-time inversion of 8 lanes.
 
 use k256::elliptic_curve::bigint::U256;
 
 use super::{
     curve::VectorCurve,
-    field::{LIMB_COUNT, Reduced, Unreduced, extract_bits},
+    field::{LIMB_COUNT, Reduced, Unreduced},
     lanes::Lanes,
 };
-
-const STEP_COUNT: u32 = 60;
-const LIMB_MASK: i64 = (1 << STEP_COUNT) - 1;
-
-/// An integer in radix `2^60`. Only the top limb has a sign.
-type Integer = [i64; LIMB_COUNT];
-
-/// The rows that map `(f, g)` to `2^60` times their values after 60 division steps.
-type Transition = [[i64; 2]; 2];
+use crate::group::division_steps::{DivisionSteps, compute_round_factor};
 
 /// Inverts 8 public elements with one inversion of their product. Zero maps to zero.
 #[inline(always)]
@@ -40,13 +29,11 @@ pub(super) fn invert_lanes_vartime<C: VectorCurve>(values: Reduced<C>) -> Reduce
 #[inline(always)]
 fn invert_integer<C: VectorCurve>(value: &U256) -> Reduced<C> {
     let round_factor = const { Reduced::<C>::from_pattern([compute_round_factor(C::PRIME); 4]) };
-    let (mut f, mut g, mut delta) = (split_integer(&C::PRIME), split_integer(value), 1);
+    let mut steps = DivisionSteps::new(&C::PRIME, value);
     // (d, e, d, e), with the invariants d·value = f and e·value = g modulo the prime.
     let mut coefficients =
         const { Reduced::from_pattern([U256::ZERO, U256::ONE, U256::ZERO, U256::ONE]) };
-    while g != [0; LIMB_COUNT] {
-        let transition = run_division_steps(&mut delta, f[0], g[0]);
-        [f, g] = transition.map(|row| apply_row(row, &f, &g));
+    while let Some(transition) = steps.run_round() {
         let mut entries = [Lanes::splat(0); LIMB_COUNT];
         entries[0] = Lanes::from_array(std::array::from_fn(|lane| {
             transition.as_flattened()[lane % 4] as u64
@@ -56,63 +43,7 @@ fn invert_integer<C: VectorCurve>(value: &U256) -> Reduced<C> {
         coefficients =
             (terms.shuffle_lanes([0, 2, 0, 2]) + terms.shuffle_lanes([1, 3, 1, 3])).reduce_limbs();
     }
-    // `f` is now the greatest common divisor, 1 or -1.
-    coefficients.shuffle_lanes([0; 4]).negate_lanes((f[LIMB_COUNT - 1] >> 63) as u8)
-}
-
-/// Returns `2^-60` modulo `prime`.
-const fn compute_round_factor(prime: U256) -> U256 {
-    let half = prime.shr_vartime(1).wrapping_add(&U256::ONE);
-    let (mut factor, mut step) = (U256::ONE, 0);
-    while step < STEP_COUNT {
-        let addend = if factor.bit_vartime(0) { half } else { U256::ZERO };
-        factor = factor.shr_vartime(1).wrapping_add(&addend);
-        step += 1;
-    }
-    factor
-}
-
-fn split_integer(value: &U256) -> Integer {
-    std::array::from_fn(|limb| extract_bits(value, limb, STEP_COUNT) as i64)
-}
-
-/// Runs 60 division steps, which depend only on `delta` and the low 60 bits of the odd `f` and of `g`.
-#[inline(always)]
-fn run_division_steps(delta: &mut i32, mut f: i64, mut g: i64) -> Transition {
-    let [mut f_row, mut g_row] = [[1, 0], [0, 1]];
-    let mut remaining = STEP_COUNT;
-    loop {
-        let zero_count = (g | 1 << remaining).trailing_zeros();
-        g >>= zero_count;
-        f_row = [f_row[0] << zero_count, f_row[1] << zero_count];
-        *delta += zero_count as i32;
-        remaining -= zero_count;
-        if remaining == 0 {
-            return [f_row, g_row];
-        }
-        if *delta > 0 {
-            (*delta, f, g) = (-*delta, g, f.wrapping_neg());
-            (f_row, g_row) = (g_row, [-f_row[0], -f_row[1]]);
-        }
-        // No swap occurs in the next `1 - delta` steps, so they merge into one multiple of `f` that
-        // clears that many bits of `g`. `f·(f² - 2)` is `-1 / f` modulo 2^6.
-        let bit_count = (delta.unsigned_abs() + 1).min(remaining).min(6);
-        let multiple = f.wrapping_mul(g).wrapping_mul(f.wrapping_mul(f).wrapping_sub(2))
-            & ((1 << bit_count) - 1);
-        g = g.wrapping_add(f.wrapping_mul(multiple));
-        g_row = [g_row[0] + f_row[0] * multiple, g_row[1] + f_row[1] * multiple];
-    }
-}
-
-/// Returns `(row[0]·f + row[1]·g) / 2^60`. The division is exact.
-#[inline(always)]
-fn apply_row(row: [i64; 2], f: &Integer, g: &Integer) -> Integer {
-    let (mut result, mut sum) = ([0; LIMB_COUNT], 0);
-    for limb in 0..LIMB_COUNT {
-        sum += i128::from(row[0]) * i128::from(f[limb]) + i128::from(row[1]) * i128::from(g[limb]);
-        result[limb.saturating_sub(1)] = sum as i64 & LIMB_MASK;
-        sum >>= STEP_COUNT;
-    }
-    result[LIMB_COUNT - 1] = sum as i64;
-    result
+    coefficients
+        .shuffle_lanes([0; 4])
+        .negate_lanes(u8::from(steps.is_divisor_negative()).wrapping_neg())
 }

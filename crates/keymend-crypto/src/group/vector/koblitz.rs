@@ -26,12 +26,11 @@ use super::{
     multiply::{Digits, Table},
 };
 use crate::PointBytes;
+use crate::group::constants::{LAMBDA, raise_to_koblitz_root};
 
 /// The cube roots of unity for which `LAMBDA·(x, y) = (BETA·x, y)`.
 const BETA: U256 =
     U256::from_be_hex("7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee");
-pub(super) const LAMBDA: U256 =
-    U256::from_be_hex("5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72");
 
 /// `-b_1` and `b_2` of the reduced basis `(a_i, b_i)` of the lattice `a + b·LAMBDA = 0 mod n`.
 const BASIS: [u128; 2] = [0xe4437ed6010e88286f547fa90abfe4c3, 0x3086d221a7d46bcde86c90e49284eb15];
@@ -187,7 +186,8 @@ impl VectorCurve for Koblitz {
     fn decompress_lanes(x: Reduced<Self>, odd_mask: u8) -> ([Reduced<Self>; 4], u8) {
         let y_squared =
             (x.square_and_multiply(1, x) + Reduced::ONE.scale_lanes([7; 4])).reduce_limbs();
-        let y = raise_to_root_exponent(y_squared).multiply_reduced(y_squared);
+        let y = raise_to_koblitz_root(y_squared, Reduced::square_and_multiply)
+            .multiply_reduced(y_squared);
         let valid_mask = (y * y - y_squared).find_zeros();
         ([x, y.negate_lanes(y.find_odd() ^ odd_mask), Reduced::ONE, Reduced::ONE], valid_mask)
     }
@@ -195,7 +195,7 @@ impl VectorCurve for Koblitz {
     /// `p - 2 = 4·(p - 3) / 4 + 1`.
     #[inline(always)]
     fn invert_lanes(values: Reduced<Self>) -> Reduced<Self> {
-        raise_to_root_exponent(values).square_and_multiply(2, values)
+        raise_to_koblitz_root(values, Reduced::square_and_multiply).square_and_multiply(2, values)
     }
 }
 
@@ -207,20 +207,4 @@ fn split_scalar(scalar: &Scalar) -> Zeroizing<[Scalar; 2]> {
     }));
     let second = quotients[0] * Scalar::from(BASIS[0]) - quotients[1] * Scalar::from(BASIS[1]);
     Zeroizing::new([scalar - &(second * Scalar::from_uint_unchecked(LAMBDA)), second])
-}
-
-/// Raises to `(p - 3) / 4`, whose bits are 223 ones, a zero, 22 ones and `00001011`. The exponent of
-/// `ones_n` is `2^n - 1`.
-#[inline(always)]
-fn raise_to_root_exponent(base: Reduced<Koblitz>) -> Reduced<Koblitz> {
-    let ones_2 = base.square_and_multiply(1, base);
-    let ones_3 = ones_2.square_and_multiply(1, base);
-    let ones_9 = ones_3.square_and_multiply(3, ones_3).square_and_multiply(3, ones_3);
-    let ones_11 = ones_9.square_and_multiply(2, ones_2);
-    let ones_22 = ones_11.square_and_multiply(11, ones_11);
-    let ones_44 = ones_22.square_and_multiply(22, ones_22);
-    let ones_88 = ones_44.square_and_multiply(44, ones_44);
-    let ones_220 = ones_88.square_and_multiply(88, ones_88).square_and_multiply(44, ones_44);
-    let prefix = ones_220.square_and_multiply(3, ones_3).square_and_multiply(23, ones_22);
-    prefix.square_and_multiply(5, base).square_and_multiply(3, ones_2)
 }

@@ -198,6 +198,7 @@ fn wrong_or_missing_y_coordinate_changes_no_fragment() {
             assert_eq!(holders.run_holder(recipient, &changed).as_ref(), Ok(&expected));
         }
         for NonceMessage { point, y_coordinate, .. } in messages {
+            use crate::group::HintedGroup;
             let decode = |y| crate::group::library::Secp256k1::decode_point_with_y(&point, &y);
             assert!(y_coordinate.is_none_or(|y| decode(y).is_some()));
         }
