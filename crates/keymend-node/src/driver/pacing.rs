@@ -15,6 +15,9 @@ const SMOOTHING_TIME: Duration = Duration::from_millis(100);
 /// The signing shares between which the write interval grows from zero to its maximum. Below them,
 /// a frame waits for about one handler, so a delay would cost more latency than it saves.
 const PACED_SIGNING_SHARES: Range<f32> = 0.5..0.65;
+/// The same for the wake interval. It delays every request of the node, so it starts only where the
+/// write interval has not been enough.
+const PAUSED_SIGNING_SHARES: Range<f32> = 0.6..0.8;
 /// The same for the whole busy share and background frames, for which only throughput matters.
 const PACED_BUSY_SHARES: Range<f32> = 0.25..0.6;
 /// With [`MAX_WAKE_INTERVAL`], this stays below the time after which a peer counts as silent (S5).
@@ -83,9 +86,12 @@ impl Pacer {
     /// Returns how long after a link's last write its small frames of `priority` wait.
     pub fn get_write_interval(&self, priority: Priority) -> Duration {
         match priority {
-            Priority::Signing => scale_interval(PACED_SIGNING_SHARES, self.signing_share),
+            Priority::Signing => {
+                scale_interval(MAX_WRITE_INTERVAL, PACED_SIGNING_SHARES, self.signing_share)
+            }
             Priority::Background => {
-                scale_interval(PACED_BUSY_SHARES, self.signing_share + self.background_share)
+                let share = self.signing_share + self.background_share;
+                scale_interval(MAX_WRITE_INTERVAL, PACED_BUSY_SHARES, share)
             }
         }
     }
@@ -97,13 +103,17 @@ impl Pacer {
 
     /// Returns the least time between two wake-ups.
     pub fn get_wake_interval(&self) -> Duration {
-        self.get_write_interval(Priority::Signing).min(MAX_WAKE_INTERVAL)
+        scale_interval(MAX_WAKE_INTERVAL, PAUSED_SIGNING_SHARES, self.signing_share)
     }
 }
 
-fn scale_interval(Range { start, end }: Range<f32>, share: f32) -> Duration {
+fn scale_interval(
+    max_interval: Duration,
+    Range { start, end }: Range<f32>,
+    share: f32,
+) -> Duration {
     let level = ((share - start) / (end - start)).clamp(0.0, 1.0);
-    Some(MAX_WRITE_INTERVAL.mul_f32(level))
+    Some(max_interval.mul_f32(level))
         .filter(|interval| *interval >= MIN_INTERVAL)
         .unwrap_or_default()
 }
@@ -160,20 +170,25 @@ mod tests {
     #[test]
     fn intervals_grow_with_sustained_load_and_end_with_it() {
         let mut pacer = Pacer::new(Instant::now());
-        for (turn_count, busy_us, expected_level) in [
-            (1000, 505, 0.0),
-            (1000, 200, 0.0),
-            (5, 1000, 0.0),
-            (1000, 575, 0.5),
-            (1000, 1000, 1.0),
-            (200, 0, 0.0),
+        for (turn_count, busy_us, expected_level, expected_pause_us) in [
+            (1000, 505, 0.0, 0),
+            (1000, 200, 0.0, 0),
+            (5, 1000, 0.0, 0),
+            (1000, 575, 0.5, 0),
+            (1000, 680, 1.0, 0),
+            (1000, 750, 1.0, 1500),
+            (1000, 1000, 1.0, 2000),
+            (200, 0, 0.0, 0),
         ] {
             run_turns(&mut pacer, turn_count, busy_us, 0);
             let interval = pacer.get_write_interval(Priority::Signing);
             let level = interval.div_duration_f32(MAX_WRITE_INTERVAL);
             assert!((level - expected_level).abs() <= expected_level / 100.0, "{busy_us}: {level}");
             let pause = RESUME_AT.get().unwrap() - pacer.measured_at;
-            assert_eq!(pause, interval.min(MAX_WAKE_INTERVAL));
+            assert!(
+                pause.as_micros().abs_diff(expected_pause_us) <= expected_pause_us / 100,
+                "{busy_us}: {pause:?}"
+            );
         }
     }
 }
