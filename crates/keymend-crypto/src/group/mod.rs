@@ -3,7 +3,8 @@
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod adx;
 mod comb;
-#[cfg(all(test, target_arch = "x86_64"))]
+#[cfg(test)]
+#[cfg(target_arch = "x86_64")]
 mod comparison;
 #[cfg(target_arch = "x86_64")]
 mod constants;
