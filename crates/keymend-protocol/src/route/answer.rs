@@ -5,7 +5,7 @@ use keymend_crypto::THRESHOLD;
 use super::forward::{ForwardedAttempt, Route};
 use super::{Answer, Routes, RoutingResult, is_dealing};
 use crate::api::{ErrorCode, Operation, RequestError, Response};
-use crate::attempts::{Cause, Token};
+use crate::attempts::Cause;
 use crate::cluster::ClusterState;
 use crate::conclusion::Conclusion;
 use crate::event::Event;
@@ -17,7 +17,7 @@ use crate::{Context, KeyId, NodeId, Priority, Seed};
 pub(crate) struct CheckedResponse {
     route_id: u64,
     holder: NodeId,
-    token: Option<Token>,
+    cause: Cause,
     /// Whether a correct holder's response could fail the verification here.
     is_unverifiable: bool,
     /// `None` if the response is invalid.
@@ -72,8 +72,7 @@ impl Routes {
         answer: Answer,
     ) {
         let Some(route) = self.forwarded.get_mut(&route_id) else { return };
-        let Some(ForwardedAttempt { token, is_speculative, .. }) = route.awaited.remove(&holder)
-        else {
+        let Some(ForwardedAttempt { cause, .. }) = route.awaited.remove(&holder) else {
             return;
         };
         let is_overloaded =
@@ -82,13 +81,13 @@ impl Routes {
         route.evidence.holders.extend(answer.get_denial().map(|denial| (holder, denial.into())));
         match answer {
             Answer::Served(Ok(response)) => {
-                return self.verify_response(context, holder, route_id, response, token);
+                return self.verify_response(context, holder, route_id, response, cause);
             }
             // S6: the holder would queue an attempt that is no hedge.
-            Answer::Served(Err(_)) if is_overloaded && is_speculative => {
+            Answer::Served(Err(_)) if is_overloaded && cause == Cause::Slowness => {
                 route.untried.push_back(holder);
                 if route.awaited.is_empty() {
-                    return self.ask_holders(context, route_id, Cause::Failure);
+                    return self.ask_holder(context, route_id, Cause::Failure);
                 }
             }
             // S7: one holder's word never means that a key does not exist.
@@ -127,7 +126,7 @@ impl Routes {
                 }
             }
         }
-        self.ask_holders(
+        self.ask_holder(
             context,
             route_id,
             if is_overloaded { Cause::Overload } else { Cause::Failure },
@@ -156,7 +155,7 @@ impl Routes {
         holder: NodeId,
         route_id: u64,
         response: Response,
-        token: Option<Token>,
+        cause: Cause,
     ) {
         let Some(route) = self.forwarded.get_mut(&route_id) else { return };
         route.verifying_count += 1;
@@ -189,7 +188,7 @@ impl Routes {
             RoutingResult::Response(CheckedResponse {
                 route_id,
                 holder,
-                token,
+                cause,
                 is_unverifiable,
                 response: verify(),
             })
@@ -201,7 +200,7 @@ impl Routes {
         context: &mut Context,
         result: CheckedResponse,
     ) {
-        let CheckedResponse { route_id, holder, token, is_unverifiable, response } = result;
+        let CheckedResponse { route_id, holder, cause, is_unverifiable, response } = result;
         if response.is_none() && !is_unverifiable {
             context
                 .report_misbehavior(holder, "its result for a forwarded request does not verify");
@@ -210,18 +209,18 @@ impl Routes {
         route.verifying_count -= 1;
         let is_read = route.request.item.operation.is_key_read();
         let Some(mut response) = response else {
-            return self.ask_holders(context, route_id, Cause::Failure);
+            return self.ask_holder(context, route_id, Cause::Failure);
         };
         if let Response::Key(key) = &mut response {
             if route.outdated_version.is_some_and(|id| key.record.compute_version_id() <= id) {
-                return self.ask_holders(context, route_id, Cause::Failure);
+                return self.ask_holder(context, route_id, Cause::Failure);
             }
             *key = key.resolve_status(&context.cluster);
             if !route.admit_key(&context.cluster, holder, key) {
                 return self.ask_all_holders(context, route_id);
             }
         }
-        token.into_iter().for_each(|token| self.budget.refund_token(token));
+        self.budget.refund_token(cause);
         match response {
             Response::Key(key) if is_read => {
                 if let Some(route) = self.remove_route(context, route_id) {

@@ -8,16 +8,19 @@ use rand::RngExt;
 
 use super::{Answer, Requester, RouteMessage, Routes, is_dealing};
 use crate::api::{ErrorCode, Operation, Request, RequestError, Response};
-use crate::attempts::{Cause, Situation, Token, plan_attempts};
+use crate::attempts::Cause;
 use crate::conclusion::Conclusion;
+use crate::decision::{CallTime, Hedge, Plan, select_plan};
+use crate::delegation::{OpenAttempts, ROUND_TRIP_COUNT, decide_delegated_hedge};
 use crate::key::NameVotes;
 use crate::key::VersionId;
 use crate::link::HEARTBEAT_INTERVAL;
+use crate::peer_health::PeerHealth;
 use crate::schedule::{Timer, TimerId};
 use crate::verdict::{Denial, KeyEvidence};
 use crate::{Context, Counter, Instant, NodeId};
 
-/// How often a holder that owes an answer is probed and checked for silence.
+/// How often a holder that owes an answer is probed, and its requests are checked.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// Holders whose expected latencies differ by less than this share the requests.
 const LATENCY_STEP: Duration = Duration::from_millis(10);
@@ -29,8 +32,8 @@ const QUEUED_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) enum RoutingTimer {
     /// Requests may still await this holder.
     Watch(NodeId),
-    /// The attempts of the request with this route ID are overdue, or its deadline has passed.
-    Hedge(u64),
+    /// The deadline of the request with this route ID has passed.
+    Deadline(u64),
 }
 
 impl From<RoutingTimer> for Timer {
@@ -41,10 +44,9 @@ impl From<RoutingTimer> for Timer {
 
 /// A request that one holder has yet to answer.
 pub(super) struct ForwardedAttempt {
-    pub(super) token: Option<Token>,
+    /// [`Cause::Slowness`] makes it speculative, so that a holder with a queue refuses it.
+    pub(super) cause: Cause,
     pub(super) sent_at: Instant,
-    /// Whether this node made it speculative, so that a holder with a queue refuses it.
-    pub(super) is_speculative: bool,
 }
 
 pub(super) struct Route {
@@ -63,33 +65,67 @@ pub(super) struct Route {
     pub(super) includes_retired_layouts: bool,
     pub(super) name_votes: NameVotes,
     pub(super) errors: Vec<RequestError>,
-    hedge_timer: Option<TimerId>,
+    /// When the latest attempt was sent.
+    attempted_at: Instant,
+    deadline_timer: Option<TimerId>,
 }
 
 impl Route {
     /// Moves `holder` from `untried` to `awaited`.
-    fn send_request(
-        &mut self,
-        context: &mut Context,
-        route_id: u64,
-        holder: NodeId,
-        cause: Cause,
-        token: Option<Token>,
-    ) {
+    fn send_request(&mut self, context: &mut Context, route_id: u64, holder: NodeId, cause: Cause) {
         let mut hint = self.requester.call.build_hint(context.get_now());
         let silent = self.awaited.keys().copied().filter(|holder| context.is_silent(*holder));
         let mut failed_nodes = silent.chain(hint.failed_nodes.into_iter().flatten());
         hint.failed_nodes = std::array::from_fn(|_| failed_nodes.next());
-        let is_speculative = cause == Cause::Slowness;
-        hint.is_speculative |= is_speculative;
+        hint.is_speculative |= cause == Cause::Slowness;
         context.add_count(Counter::Forwards(cause), 1);
         context.send_message(
             holder,
             RouteMessage::Forward { route_id, hint, request: Box::new(self.request.clone()) },
         );
         self.untried.retain(|untried| *untried != holder);
-        self.awaited
-            .insert(holder, ForwardedAttempt { token, sent_at: context.get_now(), is_speculative });
+        self.attempted_at = context.get_now();
+        self.awaited.insert(holder, ForwardedAttempt { cause, sent_at: self.attempted_at });
+    }
+
+    fn get_time(&self, context: &Context) -> CallTime {
+        let age = self.requester.call.get_age(context.get_now());
+        CallTime { age, latency_target: context.limits.latency_target }
+    }
+
+    /// Returns the duration of an attempt at the nearest holder. It takes 2 round trips with the
+    /// others, which are about as far from it as from here.
+    fn estimate_duration(&self, context: &Context) -> Duration {
+        let mut round_trips: Vec<_> = (self.evidence.placements.iter().take(1).flatten())
+            .filter_map(|holder| context.links.get_round_trip(*holder))
+            .collect();
+        round_trips.sort_unstable();
+        round_trips.truncate(THRESHOLD);
+        let range = round_trips.first().zip(round_trips.last());
+        range.map_or(Duration::ZERO, |(near, far)| *near + (ROUND_TRIP_COUNT - 1) * *far)
+    }
+
+    /// Returns the first of `untried` that can be on time, or that is not far slower than the others.
+    fn select_holder(&self, context: &Context) -> Option<NodeId> {
+        let plans = self.untried.iter().zip(0..).map(|(holder, cost)| {
+            let duration = predict_response_time(context, *holder) * ROUND_TRIP_COUNT;
+            (*holder, Plan { duration, cost, ..Plan::default() })
+        });
+        select_plan(self.get_time(context), plans).map(|(holder, _)| holder)
+    }
+
+    fn decide_hedge(&self, context: &Context) -> (Hedge, Cause) {
+        let (now, duration) = (context.get_now(), self.estimate_duration(context));
+        let response_delays =
+            self.awaited.keys().map(|holder| get_response_delay(context, *holder));
+        // For a batch item, a long wait is no sign of a fault.
+        let elapsed = if self.may_queue() { Duration::ZERO } else { now - self.attempted_at };
+        let attempts = OpenAttempts {
+            response_delay: response_delays.min().unwrap_or_default(),
+            overdue: elapsed.saturating_sub(duration),
+            batch_factor: 1,
+        };
+        decide_delegated_hedge(self.get_time(context), attempts, duration)
     }
 
     fn may_queue(&self) -> bool {
@@ -150,6 +186,7 @@ impl Routes {
         for mut holders in placements.iter().copied() {
             holders.rotate_left(rotation);
             holders.sort_by_cached_key(|holder| rank_holder(context, *holder));
+            holders.into_iter().for_each(|holder| probe_slow_holder(context, holder));
             for holder in holders {
                 if holder != context.id
                     && context.is_reachable(holder)
@@ -163,7 +200,7 @@ impl Routes {
         let route_id = context.rng.random();
         let mut evidence = KeyEvidence::new(placements);
         evidence.holders.extend(own_denial.map(|denial| (context.id, denial.into())));
-        let route = Route {
+        let mut route = Route {
             requester,
             request,
             evidence,
@@ -175,67 +212,60 @@ impl Routes {
             includes_retired_layouts: false,
             name_votes: NameVotes::default(),
             errors: Vec::new(),
-            hedge_timer: None,
+            attempted_at: context.get_now(),
+            deadline_timer: None,
         };
+        let timeout = route.get_deadline() - context.get_now();
+        route.deadline_timer = Some(context.start_timer(timeout, RoutingTimer::Deadline(route_id)));
         *self.client_counts.entry(route.request.authorization.client).or_default() += 1;
         self.forwarded.insert(route_id, route);
-        self.budget.record_calls(1);
-        self.ask_holders(context, route_id, Cause::First);
+        self.budget.record_call();
+        self.ask_holder(context, route_id, Cause::First);
     }
 
     pub(crate) fn handle_timer(&mut self, context: &mut Context, timer: RoutingTimer) {
         match timer {
             RoutingTimer::Watch(holder) => self.watch_holder(context, holder),
-            RoutingTimer::Hedge(route_id) => self.ask_holders(context, route_id, Cause::Slowness),
+            RoutingTimer::Deadline(route_id) => self.fail_route(context, route_id),
         }
     }
 
-    /// Forwards to as many more holders as the plan for `cause` has.
-    pub(super) fn ask_holders(&mut self, context: &mut Context, route_id: u64, cause: Cause) {
+    /// Forwards to one more holder, if the budget for `cause` allows it.
+    pub(super) fn ask_holder(&mut self, context: &mut Context, route_id: u64, cause: Cause) {
         let Some(route) = self.forwarded.get_mut(&route_id) else { return };
-        let remaining = route.get_deadline() - context.get_now();
-        if remaining.is_zero() {
+        if context.get_now() >= route.get_deadline() {
             return self.fail_route(context, route_id);
         }
-        // The holder takes up to 2 round trips with the others, which are about as far from it as from here.
-        let mut round_trips: Vec<_> = (route.evidence.placements.iter().take(1).flatten())
-            .filter_map(|holder| context.links.get_round_trip(*holder))
-            .collect();
-        round_trips.sort_unstable();
-        round_trips.truncate(THRESHOLD);
-        let attempt_duration = round_trips
-            .first()
-            .zip(round_trips.last())
-            .map_or(Duration::ZERO, |(near, far)| *near + 2 * *far);
-        let latency_target = context.limits.latency_target;
-        let situation = Situation {
-            cause,
-            age: route.requester.call.get_age(context.get_now()),
-            latency_target,
-            attempt_duration,
-            detection_time: (attempt_duration + 2 * WATCH_INTERVAL).max(latency_target / 3),
-            // Of the first holder and 2 more, at least one is correct.
-            full_width: if matches!(cause, Cause::Silence | Cause::Slowness) { 2 } else { 1 },
-        };
-        let is_redundant = cause == Cause::Overload && !route.awaited.is_empty();
-        let count = if is_redundant { 0 } else { plan_attempts(&situation, &self.budget) };
-        for (index, holder) in (0..count).zip(route.untried.clone()) {
-            let token = self.budget.record_attempt(cause, index);
-            route.send_request(context, route_id, holder, cause, token);
+        // S6: after an overload, only a request that has nothing else and can be on time goes on.
+        let is_useful = cause != Cause::Overload
+            || (route.awaited.is_empty()
+                && route.estimate_duration(context) < route.get_time(context).get_remaining());
+        if let Some(holder) = route.select_holder(context)
+            && is_useful
+            && self.budget.acquire_token(cause)
+        {
+            route.send_request(context, route_id, holder, cause);
         }
-        route.hedge_timer.take().into_iter().for_each(|timer| context.cancel_timer(timer));
-        // L2: a dealing is never hedged. For a batch item, a delay is no sign of a fault.
-        let can_hedge = !route.may_queue() && !route.untried.is_empty();
-        let delay = if can_hedge { situation.detection_time.min(remaining) } else { remaining };
-        route.hedge_timer = Some(context.start_timer(delay, RoutingTimer::Hedge(route_id)));
         self.await_answers(context, route_id);
+    }
+
+    fn hedge_route(&mut self, context: &mut Context, route_id: u64) {
+        let Some(route) = self.forwarded.get(&route_id) else { return };
+        match route.decide_hedge(context) {
+            (Hedge::Wait(_), _) => {}
+            (Hedge::Start, cause) => self.ask_holder(context, route_id, cause),
+            // Of the first holder and 2 more, at least one is correct.
+            (Hedge::StartAll, cause) => {
+                (1..THRESHOLD).for_each(|_| self.ask_holder(context, route_id, cause))
+            }
+        }
     }
 
     /// S7: forwards to every remaining holder, because the answer needs their votes.
     pub(super) fn ask_all_holders(&mut self, context: &mut Context, route_id: u64) {
         let Some(route) = self.forwarded.get_mut(&route_id) else { return };
         for holder in route.untried.clone() {
-            route.send_request(context, route_id, holder, Cause::Failure, None);
+            route.send_request(context, route_id, holder, Cause::Failure);
         }
         self.await_answers(context, route_id);
     }
@@ -256,7 +286,7 @@ impl Routes {
         }
     }
 
-    /// Probes `holder` while requests await it, and hedges those that await only silent holders.
+    /// Probes `holder` while requests await it, and hedges those that need it. L2: a dealing is never hedged.
     fn watch_holder(&mut self, context: &mut Context, holder: NodeId) {
         let mut waiting = (self.forwarded.iter())
             .filter(|(_, route)| {
@@ -271,16 +301,12 @@ impl Routes {
         let round_trip = context.links.get_round_trip(holder);
         context.get_health(holder).set_link_round_trip(round_trip);
         context.probe_peer(holder);
-        let now = context.get_now();
-        let is_silent =
-            |holder| context.peer_health.get(holder).is_some_and(|health| health.is_silent(now));
-        if is_silent(&holder) {
-            let stalled = waiting.filter(|(_, route)| {
-                !route.untried.is_empty() && route.awaited.keys().all(is_silent)
-            });
-            for route_id in stalled.map(|(route_id, _)| *route_id).collect::<Vec<_>>() {
-                self.ask_holders(context, route_id, Cause::Silence);
-            }
+        // A queue of batch items is long, and only a delayed holder can cause their hedge.
+        let is_delayed = get_response_delay(context, holder) >= LATENCY_STEP;
+        let route_ids = waiting
+            .filter(|(_, route)| !route.untried.is_empty() && (is_delayed || !route.may_queue()));
+        for route_id in route_ids.map(|(route_id, _)| *route_id).collect::<Vec<_>>() {
+            self.hedge_route(context, route_id);
         }
     }
 
@@ -316,7 +342,7 @@ impl Routes {
 
     pub(super) fn remove_route(&mut self, context: &mut Context, route_id: u64) -> Option<Route> {
         let route = self.forwarded.remove(&route_id)?;
-        route.hedge_timer.into_iter().for_each(|timer| context.cancel_timer(timer));
+        route.deadline_timer.into_iter().for_each(|timer| context.cancel_timer(timer));
         let client = route.request.authorization.client;
         if *self.client_counts.entry(client).and_modify(|count| *count -= 1).or_default() == 0 {
             self.client_counts.remove(&client);
@@ -337,6 +363,25 @@ impl Routes {
             context.log_request(&route.request, &route.requester.call, || error.message.clone());
         }
         context.send_response(route.requester, result);
+    }
+}
+
+fn predict_response_time(context: &Context, holder: NodeId) -> Duration {
+    let health = context.peer_health.get(&holder);
+    health.map_or(Duration::ZERO, |health| health.predict_response_time(context.get_now()))
+}
+
+/// Returns the time by which `holder` answers later than usual.
+fn get_response_delay(context: &Context, holder: NodeId) -> Duration {
+    let usual = context.peer_health.get(&holder).map(PeerHealth::get_usual_response_time);
+    predict_response_time(context, holder) - usual.unwrap_or_default()
+}
+
+/// Probes `holder` if it is slower than its link has been, because an avoided one yields no samples.
+fn probe_slow_holder(context: &mut Context, holder: NodeId) {
+    let round_trip = context.links.get_round_trip(holder);
+    if round_trip.is_some_and(|time| predict_response_time(context, holder) > time + LATENCY_STEP) {
+        context.probe_peer(holder);
     }
 }
 

@@ -55,7 +55,7 @@ impl Routes {
             {
                 route.awaited.remove(&holder);
                 route.untried.push_back(holder);
-                self.ask_holders(context, route_id, Cause::Failure);
+                self.ask_holder(context, route_id, Cause::Failure);
             }
         }
     }

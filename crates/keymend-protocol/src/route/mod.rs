@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{
     AttemptHint, Call, ErrorCode, Operation, Request, RequestError, Response, WaitList, WaitReason,
 };
-use crate::attempts::AttemptBudget;
+use crate::delegation::DelegationBudget;
 use crate::event::Event;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::HeldVersion;
@@ -121,7 +121,7 @@ pub(crate) struct Routes {
     /// The holders that are being probed because forwarded requests await them, each with the time
     /// since which it has answered none.
     watched_holders: BTreeMap<NodeId, crate::Instant>,
-    budget: AttemptBudget,
+    budget: DelegationBudget,
     /// Client requests of which this node has not yet checked the signature.
     unverified_count: usize,
 }

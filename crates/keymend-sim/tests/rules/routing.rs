@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, Operation, RequestError, Response};
@@ -9,7 +10,7 @@ use keymend_protocol::key::{CertifiedRecord, KeyDetails};
 use keymend_protocol::message::Message;
 use keymend_protocol::route::{Answer, RouteMessage};
 use keymend_protocol::{KeyId, NodeId, RequestHandle};
-use keymend_sim::{Cluster, ClusterOptions, create_sign_arguments};
+use keymend_sim::{Cluster, ClusterOptions, OutboundFaults, create_sign_arguments};
 
 use crate::support::*;
 
@@ -84,6 +85,33 @@ fn node_of_another_cell_forwards_around_two_silent_holders() {
             reply.result,
             reply.latency
         );
+    }
+}
+
+/// P4, S5
+#[test]
+fn forwards_to_two_holders_only_while_they_are_fast() {
+    let (mut cluster, key, _, holders) = start_with_key(8);
+    let entry_node = find_outsider(&cluster, &holders);
+    let forward_count = Rc::new(Cell::new(0));
+    let counter = forward_count.clone();
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        let is_forward = matches!(message, Message::Route(RouteMessage::Forward { .. }));
+        counter.set(counter.get() + usize::from(is_forward && holders[..2].contains(&recipient)));
+        false
+    });
+    for (delay_ms, expected_counts) in [(0, 20..200), (150, 1..5), (0, 20..200)] {
+        let faults =
+            OutboundFaults { delay: Duration::from_millis(delay_ms), ..Default::default() };
+        holders[..2].iter().for_each(|holder| cluster.set_outbound_faults(*holder, faults));
+        for _ in 0..200 {
+            let handle = cluster.send_sign_request(entry_node, &key);
+            let reply = cluster.wait_for_reply(handle);
+            assert!(reply.result.is_ok() && reply.latency.as_millis() < 300, "{:?}", reply.latency);
+            cluster.run_for(Duration::from_millis(20));
+        }
+        let count = forward_count.take();
+        assert!(expected_counts.contains(&count), "{count} forwards at a delay of {delay_ms} ms");
     }
 }
 
