@@ -1,29 +1,35 @@
-//! A negative cache of the keys for which 3 holders have answered that they have no share.
+//! A negative cache of the keys that have no quorum, because holders have answered that they have no share.
 //!
-//! An attempt consumes VOLEs or nonces before a holder refuses it. No repair can outdate an entry,
-//! because it would need 3 helpers, and 2 corrupt holders cannot create one for a healthy key.
+//! An attempt consumes VOLEs or nonces before a holder refuses it. An entry applies only while at most
+//! 2 holders can have a share and a link, so a repair lacks its 3 helpers too. Two corrupt holders
+//! cannot create one for a key whose other holders are connected.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use keymend_crypto::THRESHOLD;
 
 use super::history::History;
 use crate::key::HeldVersion;
-use crate::sign::suspension::Suspensions;
 use crate::{Context, Instant, KeyId, NodeId, RecordDigest};
 
-/// The holders without a share, by this node's highest committed version. A restore changes that.
+/// Bounds the effect of a repair by a helper that only this node does not reach.
+const ENTRY_LIFETIME: Duration = Duration::from_secs(1);
+
+/// When the refusal of each holder expires, by this node's settled version. A restore changes that.
 #[derive(Default)]
-pub(super) struct LostKeys(Suspensions<(RecordDigest, NodeId), 20, 1000>);
+pub(super) struct LostKeys(BTreeMap<(RecordDigest, NodeId), Instant>);
 
 impl LostKeys {
     /// Records the refusals of a request that has found no quorum.
     pub(super) fn record_refusals(&mut self, context: &Context, key_id: &KeyId, history: &History) {
-        let Some(version) = find_highest_version(context, key_id) else { return };
+        let Some(version) = find_settled_version(context, key_id) else { return };
         let lacks_share = |holder| {
             let versions = history.find_holder(holder).and_then(|holder| holder.versions.as_ref());
             versions.is_some_and(Vec::is_empty)
         };
-        for holder in select_majority(version, lacks_share) {
-            self.0.record_failure(context.get_now(), (version.id.digest, holder));
+        for holder in select_blocking_holders(context, version, lacks_share) {
+            self.0.entry((version.id.digest, holder)).or_insert(context.get_now() + ENTRY_LIFETIME);
         }
     }
 
@@ -34,10 +40,13 @@ impl LostKeys {
         key_id: &KeyId,
         history: &mut History,
     ) -> bool {
-        let Some(version) = find_highest_version(context, key_id) else { return false };
+        let version = Some(key_id).filter(|_| !self.0.is_empty());
+        let Some(version) = version.and_then(|key_id| find_settled_version(context, key_id)) else {
+            return false;
+        };
         let is_cached =
-            |holder| self.0.is_suspended(context.get_now(), &(version.id.digest, holder));
-        let holders = select_majority(version, is_cached);
+            |holder| self.0.get(&(version.id.digest, holder)) > Some(&context.get_now());
+        let holders = select_blocking_holders(context, version, is_cached);
         for holder in &holders {
             history.get_or_insert_holder(*holder).versions = Some(Vec::new());
         }
@@ -45,18 +54,25 @@ impl LostKeys {
     }
 
     pub(super) fn remove_expired_entries(&mut self, now: Instant) {
-        self.0.remove_expired_entries(now);
+        self.0.retain(|_, expires_at| now < *expires_at);
     }
 }
 
-fn find_highest_version<'a>(context: &'a Context, key_id: &KeyId) -> Option<&'a HeldVersion> {
-    context.keys.get_entry(key_id)?.get_committed().next()
+/// Every holder has had a settled version, so one without any share has lost it.
+fn find_settled_version<'a>(context: &'a Context, key_id: &KeyId) -> Option<&'a HeldVersion> {
+    context.keys.get_entry(key_id)?.get_settled()
 }
 
-/// Returns the holders of `version` for which `is_selected` holds, if they are at least 3.
-fn select_majority(version: &HeldVersion, is_selected: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-    let holders = version.record.holders.into_iter().filter(|holder| is_selected(*holder));
-    Some(holders.collect::<Vec<_>>())
-        .filter(|holders| holders.len() >= THRESHOLD)
-        .unwrap_or_default()
+/// Returns the holders of `version` for which `lacks_share` holds, if they are 3, or 2 beside a
+/// disconnected one.
+fn select_blocking_holders(
+    context: &Context,
+    version: &HeldVersion,
+    lacks_share: impl Fn(NodeId) -> bool,
+) -> Vec<NodeId> {
+    let (holders, others): (Vec<_>, Vec<_>) =
+        version.record.holders.into_iter().partition(|holder| lacks_share(*holder));
+    let has_disconnected_holder = others.iter().any(|holder| !context.has_link(*holder));
+    let count = holders.len() + usize::from(has_disconnected_holder);
+    if count >= THRESHOLD { holders } else { Vec::new() }
 }

@@ -183,9 +183,9 @@ impl Planner {
         context.get_health(peer_id).reset_measurements();
         if self.schemes.handle_peer_connected(context, peer_id, boot_id) {
             context.get_health(peer_id).is_recovered = false;
-            // A new process can have a restored disk or salvaged shares.
-            self.lost_keys = LostKeys::default();
         }
+        // The peer can help in a repair, and a new process can have a restored disk or salvaged shares.
+        self.lost_keys = LostKeys::default();
         self.handle_reports(context);
         if is_cell_peer {
             self.maintain_peer(context, peer_id);
