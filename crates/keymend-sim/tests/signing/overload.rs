@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
+use keymend_protocol::NodeId;
 use keymend_protocol::api::{AttemptHint, ErrorCode, MAX_MESSAGE_BYTES, Operation, Payload};
 use keymend_protocol::route::RouteMessage;
 use keymend_protocol::sign::{Refusal, SignMessage, VoleMessage};
+use keymend_sim::{Cluster, ClusterOptions, create_sign_arguments};
 
 use crate::fixture::{DEADLINE, Fixture, JOB_TIME, get_proposal};
 
@@ -187,7 +189,7 @@ fn bounds_queued_requests_of_one_client() {
 #[test]
 fn bounds_queued_payload_bytes() {
     let mut fixture = Fixture::with_job_time(Scheme::Ed25519, Duration::from_millis(5));
-    let mut arguments = keymend_sim::create_sign_arguments(&fixture.key, [1; 32]);
+    let mut arguments = create_sign_arguments(&fixture.key, [1; 32]);
     arguments.payload = Payload::Message(vec![0; MAX_MESSAGE_BYTES].into());
     let request = fixture.cluster.create_request(Operation::Sign(arguments));
     let mut handles: Vec<_> = (0..300).map(|_| fixture.start_request(request.clone())).collect();
@@ -200,7 +202,7 @@ fn bounds_queued_payload_bytes() {
 #[test]
 fn bounds_the_payload_bytes_that_wait_for_silent_holders() {
     let limits = keymend_protocol::Limits { queued_signing_items: 1024, ..Default::default() };
-    let options = keymend_sim::ClusterOptions { limits, ..Default::default() };
+    let options = ClusterOptions { limits, ..Default::default() };
     let mut fixture = Fixture::with_options(Scheme::Ed25519, options);
     fixture.set_interceptor(|_, _, _| false);
     let mut arguments = fixture.create_arguments();
@@ -224,9 +226,8 @@ fn smallest_window_carries_the_load_between_distant_zones() {
 
 /// Sends 125 requests per second for 8 s. Each job takes 30 ms, whatever the load.
 fn count_refusals_with_slow_jobs(link_delay: Duration) -> usize {
-    let options =
-        keymend_sim::ClusterOptions { link_delay, worker_count: 256, ..Default::default() };
-    let mut cluster = keymend_sim::Cluster::start(options);
+    let options = ClusterOptions { link_delay, worker_count: 256, ..Default::default() };
+    let mut cluster = Cluster::start(options);
     let key = cluster.create_key(Scheme::EcdsaSecp256k1);
     let holders = key.record.holders;
     cluster.run_for(Duration::from_secs(5));
@@ -295,7 +296,7 @@ fn forged_proposals_consume_a_bounded_number_of_voles() {
 #[test]
 fn replayed_proposals_consume_a_bounded_number_of_voles() {
     let limits = keymend_protocol::Limits { ecdsa_repeats_per_peer: 16, ..Default::default() };
-    let options = keymend_sim::ClusterOptions { limits, ..Default::default() };
+    let options = ClusterOptions { limits, ..Default::default() };
     let mut fixture = Fixture::with_options(Scheme::EcdsaSecp256k1, options);
     fixture.keep_three_holders();
     let request = fixture.create_request();
@@ -323,7 +324,7 @@ fn replayed_proposals_consume_a_bounded_number_of_voles() {
 #[test]
 fn repeats_of_one_request_delay_no_retry_of_another() {
     let limits = keymend_protocol::Limits { ecdsa_repeats_per_peer: 4, ..Default::default() };
-    let options = keymend_sim::ClusterOptions { limits, ..Default::default() };
+    let options = ClusterOptions { limits, ..Default::default() };
     let mut fixture = Fixture::with_options(Scheme::EcdsaSecp256k1, options);
     fixture.keep_three_holders();
     let repeated = fixture.create_request();
@@ -360,6 +361,55 @@ fn requests_for_a_lost_key_start_few_attempts() {
     fixture.set_interceptor(|_, _, _| true);
     fixture.cluster.run_for(Duration::from_secs(1));
     fixture.sign_payload();
+}
+
+/// The holders that have lost their shares cannot be repaired before a third one returns.
+#[test]
+fn retries_for_a_key_with_two_blank_holders_start_few_attempts_until_a_third_returns() {
+    let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+    let [_, absent, blank @ ..] = fixture.peers;
+    fixture.cluster.crash_node(absent);
+    for node_id in blank {
+        fixture.cluster.destroy_node(node_id);
+        fixture.cluster.replace_node(node_id);
+    }
+    fixture.cluster.run_for(Duration::from_secs(2));
+    let earlier_count = fixture.count_attempts();
+    for _ in 0..20 {
+        fixture.expect_failure();
+        fixture.cluster.run_for(Duration::from_millis(50));
+    }
+    let count = fixture.count_attempts() - earlier_count;
+    assert!((1..20).contains(&count), "{count} attempts");
+    fixture.restart_node(absent);
+    assert!(fixture.sign_payload() < DEADLINE);
+}
+
+/// The coordinator has spare capacity, and each group of holders has only a few of the items.
+#[test]
+fn batch_over_many_groups_makes_no_single_request_late() {
+    let options = ClusterOptions { node_count: 12, worker_count: 1, ..Default::default() };
+    let (mut cluster, coordinator) = (Cluster::start(options), NodeId(1));
+    let keys = std::iter::repeat_with(|| cluster.create_key(Scheme::EcdsaSecp256k1));
+    let keys =
+        Vec::from_iter(keys.filter(|key| key.record.holders.contains(&coordinator)).take(32));
+    cluster.wait_until_ready();
+    cluster.run_for(Duration::from_secs(2));
+    (2..=12).for_each(|node_id| cluster.set_job_time(NodeId(node_id), Duration::from_millis(5)));
+    let items = (0..=u8::MAX).flat_map(|byte| {
+        let keys = keys.iter().cycle().skip(2 * usize::from(byte)).take(2);
+        keys.map(move |key| Operation::Sign(create_sign_arguments(key, [byte; 32])))
+    });
+    let requests = cluster.create_batch(&cluster.get_client_key().clone(), items.collect());
+    let mut handles = Vec::new();
+    handles.extend(requests.into_iter().map(|request| cluster.send_request(coordinator, request)));
+    for key in &keys[..10] {
+        let handle = cluster.send_sign_request(coordinator, key);
+        let reply = cluster.wait_for_reply(handle);
+        assert!(reply.result.is_ok() && reply.latency < DEADLINE / 2, "{:?}", reply.latency);
+    }
+    assert!(cluster.find_reply(*handles.last().unwrap()).is_none(), "the batch is no overload");
+    handles.into_iter().for_each(|handle| assert!(cluster.wait_for_reply(handle).result.is_ok()));
 }
 
 /// Each node runs 25 jobs per second, so no session of a full minimum window ends within 2 s.

@@ -154,7 +154,7 @@ impl Planner {
         context.add_count(Counter::Attempts(method, cause), 1);
         let window = self.get_window(coordination);
         window.set_round_trip(round_trip);
-        window.record_attempt(method);
+        self.get_controller(coordination.slot.group_id).record_attempt(&coordination.slot, method);
         // S5: the spare holders answer too, so the first hedge avoids a second silent one.
         if PROBED_ROUND_TRIP_COUNT * round_trip
             > coordination.get_call_time(context).get_remaining()

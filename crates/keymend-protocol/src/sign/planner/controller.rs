@@ -3,6 +3,10 @@
 //! A request needs slots in two windows. The node's window protects this node's CPU. The window of its
 //! *group*, the keys with the same holders, protects their signers and links. Slow, silent or unlinked
 //! signers therefore fill only the windows and queues of their own groups.
+//!
+//! Neither bounds the signers' queues for a batch over many groups: its sessions leave the node's
+//! window when they are late, and each group has only a few. So batch items first pass a third window,
+//! which measures the delay that the sessions of all groups have in common.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,12 +17,34 @@ use super::window::Window;
 use crate::cluster::Holders;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::KeyRecord;
+use crate::sign::Method;
 use crate::sign::interface::SIGNING_TIMEOUT;
 use crate::{DropCause, Instant, Limits};
 
 /// A call that has had no turn for this long is refused.
 const MAX_QUEUE_WAIT: Duration = Duration::from_secs(1);
 pub(super) const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
+/// The shortest delay of this many sessions is common to all groups, and not that of a slow signer.
+const COMMON_DELAY_SAMPLE_COUNT: usize = 4;
+/// Under a common load, the mean delay is about this many times that shortest one.
+const COMMON_DELAY_FACTOR: u32 = 2;
+
+/// One of the queues, each of which has a window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum QueueId {
+    Node,
+    Batches,
+    Group(Holders),
+}
+
+impl QueueId {
+    fn get_holders(self) -> Option<Holders> {
+        match self {
+            Self::Group(holders) => Some(holders),
+            Self::Node | Self::Batches => None,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct GroupId {
@@ -35,13 +61,15 @@ impl From<&KeyRecord> for GroupId {
     }
 }
 
-/// The share of both windows that a request in progress has.
+/// The share of the windows that a request in progress has.
 pub(super) struct Slot {
     pub(super) group_id: GroupId,
     count: usize,
     is_batch: bool,
     /// What [`Window::acquire_slots`] returned for the node's window and for the group's.
     used_counts: [[usize; 2]; 2],
+    /// The same for the window of batches, while the request counts in it.
+    batch_counts: Option<[usize; 2]>,
     /// Whether the request still counts in the node's window.
     pub(super) is_active: bool,
     has_fallback: bool,
@@ -77,11 +105,14 @@ pub(super) struct AdmissionController {
     protocol: Protocol,
     latency_target: Duration,
     node: AdmissionQueue,
+    batches: AdmissionQueue,
+    /// The delays of the latest sessions of batch items, newest first.
+    batch_delays: Option<[Duration; COMMON_DELAY_SAMPLE_COUNT]>,
     groups: BTreeMap<Holders, Box<AdmissionQueue>>,
     /// The groups whose queues may have requests.
     backlogged_groups: BTreeSet<Holders>,
-    /// The queues that can be served, in round-robin order. `None` is the node's.
-    schedule: VecDeque<Option<Holders>>,
+    /// The queues that can be served, in round-robin order.
+    schedule: VecDeque<QueueId>,
     usage: QueueUsage,
     /// The slots of the requests in progress that do not count in the node's window.
     inactive_slot_count: usize,
@@ -93,6 +124,8 @@ impl AdmissionController {
             protocol,
             latency_target,
             node: AdmissionQueue::new(Window::new(protocol, latency_target, Duration::ZERO)),
+            batches: AdmissionQueue::new(Window::new(protocol, latency_target, Duration::ZERO)),
+            batch_delays: None,
             groups: BTreeMap::new(),
             backlogged_groups: BTreeSet::new(),
             schedule: VecDeque::new(),
@@ -106,13 +139,16 @@ impl AdmissionController {
     }
 
     pub(super) fn get_window(&mut self, slot: &Slot) -> &mut Window {
-        &mut self.get_queue(Some(slot.group_id.holders)).window
+        &mut self.get_queue(QueueId::Group(slot.group_id.holders)).window
     }
 
-    /// Returns the queue in which `queued` has to wait: `Some(None)` is the node's.
-    pub(super) fn find_wait(&mut self, queued: &QueuedRequest) -> Option<Option<Holders>> {
-        let queue_ids = [None, Some(queued.group_id.holders)];
-        queue_ids.into_iter().find(|queue_id| !self.get_queue(*queue_id).is_open())
+    /// Returns the queue in which `queued` has to wait.
+    pub(super) fn find_wait(&mut self, queued: &QueuedRequest) -> Option<QueueId> {
+        let first = if queued.is_batch() { QueueId::Batches } else { QueueId::Node };
+        if !self.get_queue(first).is_open() || !self.node.is_open() {
+            return Some(first);
+        }
+        Some(QueueId::Group(queued.group_id.holders)).filter(|id| !self.get_queue(*id).is_open())
     }
 
     /// Queues a request, or returns it with the cause and the predicted wait.
@@ -120,7 +156,7 @@ impl AdmissionController {
         &mut self,
         limits: &Limits,
         now: Instant,
-        queue_id: Option<Holders>,
+        queue_id: QueueId,
         queued: QueuedRequest,
     ) -> Option<(QueuedRequest, DropCause, Duration)> {
         let has_room = self.usage.has_room(limits, &queued);
@@ -140,7 +176,7 @@ impl AdmissionController {
         Some((queued, cause, wait))
     }
 
-    /// Removes the next request that has room in both windows.
+    /// Removes the next request that has room in its windows.
     pub(super) fn pop_request(&mut self, now: Instant) -> Option<QueuedRequest> {
         while !self.schedule.is_empty() && self.node.window.has_free_slot() {
             let (queue_id, target) = (self.schedule.pop_front()?, self.latency_target);
@@ -152,7 +188,7 @@ impl AdmissionController {
             let queued = window.has_free_slot().then(|| queue.pop_request(now, max_fresh_age));
             let Some(queued) = queued.flatten() else { continue };
             self.schedule_queue(queue_id);
-            let group_id = Some(queued.group_id.holders);
+            let group_id = QueueId::Group(queued.group_id.holders);
             if queue_id == group_id || self.get_queue(group_id).is_open() {
                 self.usage.remove_request(&queued);
                 return Some(queued);
@@ -170,21 +206,20 @@ impl AdmissionController {
         has_quorum: impl Fn(&Holders, Duration) -> bool,
     ) -> Vec<(QueuedRequest, Option<DropCause>)> {
         let mut expired = Vec::new();
-        let group_ids = std::mem::take(&mut self.backlogged_groups).into_iter().map(Some);
-        for queue_id in group_ids.chain([None]) {
+        let group_ids = std::mem::take(&mut self.backlogged_groups).into_iter().map(QueueId::Group);
+        for queue_id in group_ids.chain([QueueId::Node, QueueId::Batches]) {
             let AdmissionQueue { queue, window, lacked_quorum_at, .. } = self.get_queue(queue_id);
             // Saturated signers are silent for as long as their sessions take.
             let session_time = 2 * window.get_session_time();
-            let has_quorum = queue_id.is_none_or(|holders| has_quorum(&holders, session_time));
+            let has_quorum =
+                queue_id.get_holders().is_none_or(|holders| has_quorum(&holders, session_time));
             if !has_quorum {
                 *lacked_quorum_at = Some(now);
             }
             // A wait for silent holders is no overload, and neither is that of a batch behind its own
             // stalled items. Both may last almost as long as a session.
             let is_silent = lacked_quorum_at.is_some_and(|time| now - time < MAX_QUEUE_WAIT);
-            let get_max_wait = |queued: &QueuedRequest| match is_silent
-                || queued.requester.call.is_batch(&queued.request)
-            {
+            let get_max_wait = |queued: &QueuedRequest| match is_silent || queued.is_batch() {
                 true => SIGNING_TIMEOUT - 2 * EXPIRY_INTERVAL,
                 false => MAX_QUEUE_WAIT,
             };
@@ -199,7 +234,7 @@ impl AdmissionController {
                 expired.push((queued, has_quorum.then_some(cause)));
             }
             if !queue.is_empty() {
-                self.backlogged_groups.extend(queue_id);
+                self.backlogged_groups.extend(queue_id.get_holders());
             }
         }
         expired.iter().for_each(|(queued, _)| self.usage.remove_request(queued));
@@ -208,13 +243,43 @@ impl AdmissionController {
 
     pub(super) fn acquire_slot(&mut self, now: Instant, queued: &QueuedRequest) -> Slot {
         let (group_id, count) = (queued.group_id, count_slots(&queued.request));
-        let used_counts = [None, Some(group_id.holders)].map(|queue_id| {
+        let used_counts = [QueueId::Node, QueueId::Group(group_id.holders)].map(|queue_id| {
             let AdmissionQueue { window, used_at, .. } = self.get_queue(queue_id);
             *used_at = now;
             window.acquire_slots(count)
         });
-        let is_batch = queued.requester.call.is_batch(&queued.request);
-        Slot { group_id, count, is_batch, used_counts, is_active: true, has_fallback: false }
+        let is_batch = queued.is_batch();
+        let batch_counts = is_batch.then(|| self.batches.window.acquire_slots(count));
+        Slot {
+            group_id,
+            count,
+            is_batch,
+            used_counts,
+            batch_counts,
+            is_active: true,
+            has_fallback: false,
+        }
+    }
+
+    /// Takes a late batch item of this `age` out of the window of batches, unless all sessions take that long.
+    pub(super) fn release_stalled_batch_slot(&mut self, slot: &mut Slot, age: Duration) {
+        if age >= self.latency_target / 4 + 2 * self.batches.window.get_session_time() {
+            self.release_batch_slot(slot);
+        }
+    }
+
+    fn release_batch_slot(&mut self, slot: &mut Slot) {
+        if slot.batch_counts.take().is_some() {
+            self.batches.window.used_slot_count -= slot.count;
+            self.schedule_queue(QueueId::Batches);
+        }
+    }
+
+    pub(super) fn record_attempt(&mut self, slot: &Slot, method: Method) {
+        self.get_window(slot).record_attempt(method);
+        if slot.is_batch {
+            self.batches.window.record_attempt(method);
+        }
     }
 
     /// Takes a request that only waits for its signers out of the node's window. The payloads of such
@@ -236,20 +301,21 @@ impl AdmissionController {
         slot.has_fallback
     }
 
-    pub(super) fn release_slot(&mut self, slot: Slot) {
+    pub(super) fn release_slot(&mut self, mut slot: Slot) {
+        self.release_batch_slot(&mut slot);
         self.get_window(&slot).fallback_count -= usize::from(slot.has_fallback);
         match slot.is_active {
             true => self.node.window.used_slot_count -= slot.count,
             false => self.inactive_slot_count -= slot.count,
         }
         self.get_window(&slot).used_slot_count -= slot.count;
-        self.schedule_queue(Some(slot.group_id.holders));
+        self.schedule_queue(QueueId::Group(slot.group_id.holders));
     }
 
     /// Adapts the node's window to the time that one job of a request took, with its wait.
     pub(super) fn record_job_delay(&mut self, slot: &Slot, job_delay: Duration) {
         let delay = job_delay * self.protocol.get_threshold_method().get_delay_count();
-        self.node.window.record_delay(delay, slot.used_counts[0], slot.is_batch);
+        self.node.window.record_delay(delay, slot.used_counts[0], false);
         self.node.window.record_success(delay);
     }
 
@@ -258,9 +324,27 @@ impl AdmissionController {
         self.get_window(slot).record_delay(delay, slot.used_counts[1], slot.is_batch);
     }
 
+    /// Like [`Self::record_session_delay`], for a session that has produced its signature.
+    pub(super) fn record_success(&mut self, slot: &Slot, delay: Duration) {
+        self.record_session_delay(slot, delay);
+        self.get_window(slot).record_success(delay);
+        if slot.is_batch {
+            let delays = self.batch_delays.get_or_insert([delay; _]);
+            delays.rotate_right(1);
+            delays[0] = delay;
+            let common_delay = delays.iter().copied().fold(delay, Ord::min);
+            let window = &mut self.batches.window;
+            let counts = slot.batch_counts.unwrap_or([window.used_slot_count.max(slot.count); 2]);
+            window.record_delay(common_delay * COMMON_DELAY_FACTOR, counts, true);
+            window.record_success(common_delay);
+            self.schedule_queue(QueueId::Batches);
+        }
+    }
+
     /// Takes the median `round_trip` of the cell peers, and forgets the groups that are not in use.
     pub(super) fn handle_tick(&mut self, now: Instant, round_trip: Duration) {
         self.node.window.set_round_trip(round_trip);
+        self.batches.window.set_round_trip(round_trip);
         self.groups.retain(|_, group| {
             group.window.used_slot_count > 0
                 || !group.queue.is_empty()
@@ -284,7 +368,12 @@ impl AdmissionController {
         let inactive_count = sum_slots(&|slot| !slot.is_active);
         require_equal("inactive_slot_count", self.inactive_slot_count, inactive_count)?;
         let mut usage = QueueUsage::default();
-        self.node.queue.list_requests().for_each(|queued| usage.add_request(queued));
+        let batch_count = sum_slots(&|slot| slot.batch_counts.is_some());
+        require_count("the batches' slot count", batch_count, self.batches.window.used_slot_count)?;
+        let is_served = self.batches.is_scheduled || self.batches.window.used_slot_count > 0;
+        require_equal("the batches' liveness", self.batches.queue.is_empty() || is_served, true)?;
+        let requests = self.node.queue.list_requests().chain(self.batches.queue.list_requests());
+        requests.for_each(|queued| usage.add_request(queued));
         for (holders, group) in &self.groups {
             let slot_count = sum_slots(&|slot| slot.group_id.holders == *holders);
             require_count("a group's slot count", slot_count, group.window.used_slot_count)?;
@@ -296,8 +385,12 @@ impl AdmissionController {
         require_equal("the usage of the queues", &self.usage, &usage)
     }
 
-    fn get_queue(&mut self, queue_id: Option<Holders>) -> &mut AdmissionQueue {
-        let Some(holders) = queue_id else { return &mut self.node };
+    fn get_queue(&mut self, queue_id: QueueId) -> &mut AdmissionQueue {
+        let holders = match queue_id {
+            QueueId::Node => return &mut self.node,
+            QueueId::Batches => return &mut self.batches,
+            QueueId::Group(holders) => holders,
+        };
         self.groups.entry(holders).or_insert_with(|| {
             let round_trip = self.node.window.get_round_trip();
             Box::new(AdmissionQueue::new(Window::new(
@@ -308,13 +401,13 @@ impl AdmissionController {
         })
     }
 
-    fn append_request(&mut self, now: Instant, queue_id: Option<Holders>, queued: QueuedRequest) {
+    fn append_request(&mut self, now: Instant, queue_id: QueueId, queued: QueuedRequest) {
         self.get_queue(queue_id).queue.push_request(now, queued);
-        self.backlogged_groups.extend(queue_id);
+        self.backlogged_groups.extend(queue_id.get_holders());
         self.schedule_queue(queue_id);
     }
 
-    fn schedule_queue(&mut self, queue_id: Option<Holders>) {
+    fn schedule_queue(&mut self, queue_id: QueueId) {
         if self.get_queue(queue_id).acquire_turn() {
             self.schedule.push_back(queue_id);
         }

@@ -23,6 +23,10 @@ pub(super) struct QueuedRequest {
 }
 
 impl QueuedRequest {
+    pub(super) fn is_batch(&self) -> bool {
+        self.requester.call.is_batch(&self.request)
+    }
+
     fn get_key_id(&self) -> KeyId {
         *self.request.item.operation.get_key_id().expect("a signing request names a key")
     }
@@ -132,7 +136,7 @@ impl FairQueue {
         let client = self.clients.entry(authorization.client).or_default();
         client.served_slot_count = client.served_slot_count.max(self.virtual_time);
         self.request_count += 1;
-        let is_batch = call.is_batch(&queued.request);
+        let is_batch = queued.is_batch();
         let call_id =
             (authorization.signature, (!is_batch).then_some(queued.request.item.request_id));
         // An item that comes from another queue has just had its batch's turn there.

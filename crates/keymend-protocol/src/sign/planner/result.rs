@@ -152,8 +152,7 @@ impl Planner {
             + context.audit_delay.get_delay(now);
         let delay = (coordination.own_delay + (now - winner.created_at)).saturating_sub(idle_time);
         let controller = self.get_controller(coordination.slot.group_id);
-        controller.record_session_delay(&coordination.slot, delay);
-        controller.get_window(&coordination.slot).record_success(delay);
+        controller.record_success(&coordination.slot, delay);
     }
 }
 
