@@ -15,7 +15,7 @@ use keymend_types::response_time::ResponseTime;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cluster::Cluster;
 use crate::connection::{Connection, HttpRequest, HttpResponse, STALL_TIMEOUT};
@@ -31,6 +31,8 @@ const REACHABILITY_TIMEOUT: Duration = Duration::from_millis(400);
 /// can stay in TCP's retransmission backoff for many seconds.
 const REDIAL_INTERVAL: Duration = Duration::from_millis(300);
 const REDIAL_COUNT: usize = 30;
+/// Bounds how often a probe and its answer wait for the client's runtime.
+const TASKS_PER_PROBE: u32 = 8;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds [`Endpoint::send_unless_stalled`] if a node sends its response slowly on purpose.
 const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(30);
@@ -468,7 +470,8 @@ impl Endpoint {
                 _ => DIAL_TIMEOUT + self.health.lock().min_response_time.unwrap_or_default(),
             };
             attempts.push(timeout(dial_timeout, self.run_probe_attempt(attempt_index == 0)));
-            let mut interval = std::pin::pin!(sleep(REDIAL_INTERVAL));
+            let started = Instant::now();
+            let mut interval = std::pin::pin!(wait_for_redial());
             loop {
                 let failure = tokio::select! {
                     biased;
@@ -485,7 +488,7 @@ impl Endpoint {
             }
             let mut health = self.health.lock();
             // The answer to the probe waits behind a large response.
-            if health.has_received_since(interval.deadline() - REDIAL_INTERVAL) {
+            if health.has_received_since(started) {
                 let is_warming_up = health.min_warm_up_end.is_some();
                 health.record_answer(is_warming_up);
             }
@@ -515,6 +518,17 @@ impl Endpoint {
             tokio::spawn(close_dead_connection(replaced, started, started.elapsed()));
         }
         Ok(())
+    }
+}
+
+/// Returns after [`REDIAL_INTERVAL`], or later if this process is behind. The answer to a probe can
+/// then be waiting in its own queues, and a handshake would add to them (S6).
+async fn wait_for_redial() {
+    let due_at = Instant::now() + REDIAL_INTERVAL;
+    sleep_until(due_at).await;
+    let lag = due_at.elapsed();
+    if lag >= RESPONSE_TIME_STEP {
+        sleep(DIAL_TIMEOUT.min(TASKS_PER_PROBE * lag)).await;
     }
 }
 
@@ -548,6 +562,34 @@ mod tests {
         let is_avoided = || endpoint.predict_response(Instant::now()).is_warming_up;
         assert!(is_avoided());
         wait_until(async || !is_avoided()).await;
+    }
+
+    /// S6: a holder that is warming up is idle, so it answers promptly while the others stall.
+    #[tokio::test(start_paused = true)]
+    async fn sends_no_hedge_to_a_holder_that_is_warming_up_beside_three_others() {
+        let cluster = MockCluster::start().await;
+        let client = cluster.create_client().with_timeout(Duration::from_millis(250));
+        client.connect_all().await;
+        let (arguments, holders) = cluster.build_arguments(1, b"");
+        for holder in &holders[..2] {
+            let endpoint = client.shared.cluster.get_endpoint(*holder).unwrap();
+            endpoint.health.lock().min_warm_up_end = Some(Instant::now() + MIN_WARM_UP_DURATION);
+        }
+        cluster.shared.set_paused(holders[2..].to_vec());
+        client.sign(arguments).await.unwrap_err();
+        assert!(cluster.get_log().iter().all(|(node_id, _)| holders[2..].contains(node_id)));
+    }
+
+    /// S6
+    #[tokio::test(start_paused = true)]
+    async fn redials_later_while_its_own_timers_are_late() {
+        for (lag_ms, expected_ms) in [(0, 300), (100, 1200)] {
+            let (start, mut redial) = (Instant::now(), Box::pin(wait_for_redial()));
+            assert!(futures_util::FutureExt::now_or_never(&mut redial).is_none());
+            tokio::time::advance(REDIAL_INTERVAL + Duration::from_millis(lag_ms)).await;
+            redial.await;
+            assert_eq!(start.elapsed().as_millis(), expected_ms);
+        }
     }
 
     /// L2: a creation whose holder counts as unreachable is abandoned, and leaves a surplus key.

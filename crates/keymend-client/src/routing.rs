@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keymend_crypto::HOLDER_COUNT;
+use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use keymend_types::cluster::has_quorum;
 use keymend_types::decision::{CallTime, Plan, select_plan};
 use keymend_types::delegation::ROUND_TRIP_COUNT;
@@ -35,6 +35,8 @@ pub(crate) struct Query<'a> {
     pub(crate) used_nodes: &'a [NodeId],
     /// Whether only a responsive holder that has warmed up is of use.
     pub(crate) needs_holder: bool,
+    /// Whether no holder that is warming up is of use beside 3 others, even if those are `tried`.
+    pub(crate) needs_warm_holder: bool,
 }
 
 /// A selected node.
@@ -42,6 +44,8 @@ pub(crate) struct Route {
     pub(crate) endpoint: Arc<Endpoint>,
     /// The duration of an attempt there, if the node is as near to the signers as any other holder.
     pub(crate) duration: Duration,
+    /// The time by which the node answers later than usual.
+    pub(crate) delay: Duration,
 }
 
 impl Client {
@@ -50,7 +54,7 @@ impl Client {
     pub(crate) fn select_route(&self, view: &View, query: Query, now: Instant) -> Option<Route> {
         let usual_duration = self.shared.pacing.lock().get_attempt_duration();
         let time = CallTime { age: query.age, latency_target: self.latency_target };
-        let mut unresponsive_holder = None;
+        let (mut unresponsive_holder, mut needs_holder) = (None, query.needs_holder);
         for (placement, seed) in view.state.get_active_layouts().zip(query.seed.iter().cycle()) {
             let holders = placement.select_holders(*seed).map(|node_id| {
                 let endpoint = view.endpoints.get(&node_id)?;
@@ -64,8 +68,13 @@ impl Client {
                 (!is_serving, prediction.response_time)
             });
             let (_, fastest) = fastest.min().unwrap_or_default();
+            let warm_holders = holders.clone().filter(|(_, prediction, _)| {
+                prediction.reachability != Reachability::Unreachable && !prediction.is_warming_up
+            });
+            let has_warm_quorum = query.needs_warm_holder && warm_holders.count() >= THRESHOLD;
+            needs_holder |= has_warm_quorum;
             let plans = holders.filter(|(endpoint, prediction, _)| {
-                let is_useless = query.needs_holder && prediction.is_warming_up;
+                let is_useless = needs_holder && prediction.is_warming_up;
                 !is_useless && !query.tried.contains(&endpoint.node_id)
             });
             let plans = plans.map(|(endpoint, prediction, random)| {
@@ -87,7 +96,8 @@ impl Client {
             };
             // The limit lets a request reach a silent node at last.
             let duration = usual_duration + excess.min(self.latency_target);
-            let route = Route { endpoint: endpoint.clone(), duration };
+            let route =
+                Route { endpoint: endpoint.clone(), duration, delay: prediction.get_delay() };
             let is_briefly_silent = prediction.reachability == Reachability::Silent
                 && prediction.response_time * ROUND_TRIP_COUNT < self.latency_target;
             if prediction.reachability == Reachability::Responsive || is_briefly_silent {
@@ -95,8 +105,8 @@ impl Client {
             }
             unresponsive_holder = unresponsive_holder.or(Some(route));
         }
-        if query.needs_holder {
-            return None;
+        if needs_holder {
+            return unresponsive_holder.filter(|_| !query.needs_holder);
         }
         // The holders, and 2 other nodes in case only this client cannot reach the holders.
         let may_forward = query.tried.len() < HOLDER_COUNT + 2;
@@ -140,7 +150,8 @@ impl Client {
             !tried.contains(&endpoint.node_id)
                 && endpoint.get_reachability() == Reachability::Responsive
         })?;
-        Some(Route { endpoint, duration: self.shared.pacing.lock().get_attempt_duration() })
+        let delay = endpoint.predict_response(Instant::now()).get_delay();
+        Some(Route { endpoint, duration: self.shared.pacing.lock().get_attempt_duration(), delay })
     }
 }
 

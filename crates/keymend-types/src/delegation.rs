@@ -13,6 +13,9 @@ pub const ROUND_TRIP_COUNT: u32 = 3;
 pub struct OpenAttempts {
     /// The smallest time by which one of their coordinators answers probes later than usual.
     pub response_delay: Duration,
+    /// The same for the fallback's coordinator. A delay that both have is a stall of the caller or
+    /// of the whole cluster, which a hedge would only prolong.
+    pub fallback_delay: Duration,
     /// The time by which the latest attempt has exceeded the usual duration.
     pub overdue: Duration,
     /// How many times longer than a single request the call may take.
@@ -26,7 +29,8 @@ pub fn decide_delegated_hedge(
     attempts: OpenAttempts,
     fallback_duration: Duration,
 ) -> (Hedge, Cause) {
-    let OpenAttempts { response_delay, overdue, batch_factor } = attempts;
+    let OpenAttempts { response_delay, fallback_delay, overdue, batch_factor } = attempts;
+    let response_delay = response_delay.saturating_sub(fallback_delay);
     let jitter_margin = MIN_HEDGE_MARGIN.saturating_sub(response_delay);
     let node_wait = match decide_hedge(time, response_delay * ROUND_TRIP_COUNT, fallback_duration) {
         Hedge::Wait(margin) => jitter_margin.max(margin * 2 / (2 * ROUND_TRIP_COUNT + 1)),
@@ -102,8 +106,12 @@ mod tests {
             [(19, Hedge::Wait(Duration::from_millis(1))), (20, Hedge::StartAll)]
         {
             let response_delay = Duration::from_millis(delay_ms);
-            let attempts =
-                OpenAttempts { response_delay, overdue: Duration::ZERO, batch_factor: 1 };
+            let attempts = OpenAttempts {
+                response_delay,
+                fallback_delay: Duration::ZERO,
+                overdue: Duration::ZERO,
+                batch_factor: 1,
+            };
             let time = CallTime { age, latency_target };
             assert_eq!(decide_delegated_hedge(time, attempts, Duration::ZERO).0, expected);
         }
@@ -123,7 +131,12 @@ mod tests {
                 let age = Duration::from_millis(age_ms);
                 let (response_delay, overdue) =
                     (age * is_silent.into(), age.saturating_sub(usual * batch_factor));
-                let attempts = OpenAttempts { response_delay, overdue, batch_factor };
+                let attempts = OpenAttempts {
+                    response_delay,
+                    fallback_delay: Duration::ZERO,
+                    overdue,
+                    batch_factor,
+                };
                 let (hedge, cause) =
                     decide_delegated_hedge(CallTime { age, latency_target }, attempts, usual);
                 (hedge == Hedge::Start).then_some((age_ms, cause))

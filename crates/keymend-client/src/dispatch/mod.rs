@@ -118,7 +118,7 @@ impl Client {
             let (now, usual) = (Instant::now(), self.shared.pacing.lock().get_attempt_duration());
             let (age, interval) = (now - started, timer.get_check_interval(now - started));
             let nodes = [endpoint.check_response(interval)];
-            let (Hedge::Wait(wait), _) = timer.decide_hedge([age; 2], &nodes, [usual; 2]) else {
+            let (Hedge::Wait(wait), _) = timer.decide_hedge([age; 2], &nodes, usual, None) else {
                 return;
             };
             next_check = now + wait.clamp(CHECK_COST, interval);
@@ -240,12 +240,16 @@ impl<'a> Dispatch<'a> {
         let usual = self.client.shared.pacing.lock().get_attempt_duration();
         // A hedge may follow, and has no time to find a second faulty holder.
         let is_overdue = elapsed > usual * self.timer.batch_factor + 2 * CHECK_INTERVAL;
-        if let Some(seed) = seed.filter(|_| is_overdue) {
-            self.client.probe_holders(seed, self.client.latency_target / 3);
+        // An answer from before the delay does not show whether the other holders have it too.
+        let delay = nodes.iter().map(Prediction::get_delay).min();
+        let max_age = (delay.filter(|delay| *delay >= RESPONSE_TIME_STEP))
+            .map(|delay| delay + CHECK_INTERVAL)
+            .or(is_overdue.then_some(self.client.latency_target / 3));
+        if let Some((seed, max_age)) = seed.zip(max_age) {
+            self.client.probe_holders(seed, max_age);
         }
-        let route = self.select_route(now);
-        let fallback = route.as_ref().map_or(usual, |route| route.duration);
-        let (hedge, cause) = self.timer.decide_hedge([age, elapsed], nodes, [usual, fallback]);
+        let route = self.select_route(now, true);
+        let (hedge, cause) = self.timer.decide_hedge([age, elapsed], nodes, usual, route.as_ref());
         if let Hedge::Wait(wait) = hedge {
             return wait;
         }
@@ -267,7 +271,7 @@ impl<'a> Dispatch<'a> {
     /// Starts an attempt and returns true, if one can be on time and the budget allows it.
     fn start_timely_attempt(&mut self, cause: Cause, now: Instant) -> bool {
         let remaining = self.client.latency_target.saturating_sub(now - self.started);
-        let route = self.select_route(now).filter(|route| route.duration < remaining);
+        let route = self.select_route(now, true).filter(|route| route.duration < remaining);
         route.is_some_and(|route| self.start_attempt(route, cause, now))
     }
 
@@ -279,7 +283,7 @@ impl<'a> Dispatch<'a> {
             self.retries.delay_retry(self.client, now);
             return self.check_overload(now);
         }
-        let Some(route) = self.select_route(now) else {
+        let Some(route) = self.select_route(now, false) else {
             self.start_pass();
             self.retries.delay_retry(self.client, now);
             return Ok(());
@@ -289,15 +293,17 @@ impl<'a> Dispatch<'a> {
         Ok(())
     }
 
-    fn select_route(&self, now: Instant) -> Option<Route> {
+    /// `is_optional` marks an attempt that only serves to end the request sooner.
+    fn select_route(&self, now: Instant, is_optional: bool) -> Option<Route> {
         let (view, seed) =
             (self.client.shared.cluster.get_view(), self.request.get_placement_seed());
         // S6: any other node would forward to the same holders.
         let needs_holder = !self.overloads.is_empty()
             && seed.is_some()
             && self.overloads.is_proved(&view.state, seed, ErrorCode::Overloaded);
+        let needs_warm_holder = is_optional && !self.is_late(now) && self.key_votes.is_empty();
         let (age, tried) = (now - self.started, &self.tried[..]);
-        let query = Query { seed, age, tried, needs_holder, used_nodes: &[] };
+        let query = Query { seed, age, tried, needs_holder, needs_warm_holder, used_nodes: &[] };
         self.client.select_route(&view, query, now).or_else(|| {
             // A read that one node has answered needs more, which may all be non-holders.
             let has_votes = !self.key_votes.is_empty();

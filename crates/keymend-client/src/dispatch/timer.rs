@@ -9,6 +9,7 @@ use keymend_types::delegation::{OpenAttempts, decide_delegated_hedge};
 
 use crate::Client;
 use crate::endpoint::Prediction;
+use crate::routing::Route;
 
 /// A request in flight probes its node after this long without any answer from that node.
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(15);
@@ -47,19 +48,21 @@ impl HedgeTimer {
     }
 
     /// Decides for a request of this `age`, whose latest attempt started `elapsed` ago. `nodes`
-    /// have its open attempts, which take `usual` for a single request.
+    /// have its open attempts, which take `usual` for a single request. `fallback` is the best next one.
     pub(crate) fn decide_hedge(
         self,
         [age, elapsed]: [Duration; 2],
         nodes: &[Prediction],
-        [usual, fallback]: [Duration; 2],
+        usual: Duration,
+        fallback: Option<&Route>,
     ) -> (Hedge, Cause) {
         let attempts = OpenAttempts {
             response_delay: nodes.iter().map(Prediction::get_delay).min().unwrap_or_default(),
+            fallback_delay: fallback.map_or(Duration::ZERO, |route| route.delay),
             overdue: elapsed.saturating_sub(usual * self.batch_factor),
             batch_factor: self.batch_factor,
         };
         let time = CallTime { age, latency_target: self.latency_target };
-        decide_delegated_hedge(time, attempts, fallback)
+        decide_delegated_hedge(time, attempts, fallback.map_or(usual, |route| route.duration))
     }
 }

@@ -41,12 +41,12 @@ type Script = Box<dyn Fn(usize, &Request, Response) -> Reply + Send + Sync>;
 pub(super) type BodyEdit = fn(&mut serde_json::Value);
 
 pub(crate) struct MockCluster {
-    pub(super) shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     pub(super) network: Network,
     servers: BTreeMap<NodeId, JoinSet<()>>,
 }
 
-pub(super) struct Shared {
+pub(crate) struct Shared {
     /// The state that all mock nodes serve.
     pub(super) state: Mutex<ClusterState>,
     /// The nodes that have missed changes, with the state that each serves instead.
@@ -140,7 +140,7 @@ impl MockCluster {
         *self.shared.delay.lock() = delay;
     }
 
-    pub(super) fn get_log(&self) -> Vec<(NodeId, Request)> {
+    pub(crate) fn get_log(&self) -> Vec<(NodeId, Request)> {
         self.shared.log.lock().clone()
     }
 
@@ -207,7 +207,7 @@ impl MockCluster {
 
 impl Shared {
     /// Pauses `node_ids`, and resumes the other nodes.
-    pub(super) fn set_paused(&self, node_ids: Vec<NodeId>) {
+    pub(crate) fn set_paused(&self, node_ids: Vec<NodeId>) {
         *self.paused.lock() = node_ids;
         self.resumption.notify_waiters();
     }

@@ -56,6 +56,25 @@ async fn hedges_around_paused_holders_and_returns_to_them() {
     .await;
 }
 
+/// S6: every other coordinator is just as late, so a hedge would only prolong the stall.
+#[tokio::test(start_paused = true)]
+async fn sends_no_hedge_during_a_short_stall_of_all_nodes() {
+    for call_count in [1, 100] {
+        let cluster = MockCluster::start().await;
+        let client = cluster.create_client();
+        assert_eq!(client.connect_all().await, []);
+        let (arguments, _) = cluster.build_arguments(1, b"message");
+        cluster.shared.set_paused((1..=NODE_COUNT).map(crate::NodeId).collect());
+        let resume_nodes = async {
+            sleep(Duration::from_millis(140)).await;
+            cluster.shared.set_paused(Vec::new());
+        };
+        let calls = join_all((0..call_count).map(|_| client.sign(arguments.clone())));
+        assert!(tokio::join!(calls, resume_nodes).0.iter().all(Result::is_ok));
+        assert_eq!(cluster.shared.hints.lock().len(), call_count);
+    }
+}
+
 /// S5: the calls are sequential, so no in-flight count distinguishes the holders.
 #[tokio::test(start_paused = true)]
 async fn avoids_two_holders_only_while_they_are_slow() {

@@ -122,6 +122,8 @@ impl Route {
         let elapsed = if self.may_queue() { Duration::ZERO } else { now - self.attempted_at };
         let attempts = OpenAttempts {
             response_delay: response_delays.min().unwrap_or_default(),
+            fallback_delay: (self.select_holder(context))
+                .map_or(Duration::ZERO, |holder| get_response_delay(context, holder)),
             overdue: elapsed.saturating_sub(duration),
             batch_factor: 1,
         };
@@ -251,6 +253,12 @@ impl Routes {
 
     fn hedge_route(&mut self, context: &mut Context, route_id: u64) {
         let Some(route) = self.forwarded.get(&route_id) else { return };
+        // The decision compares the delay of the awaited holders with that of the next one.
+        if route.awaited.keys().all(|holder| get_response_delay(context, *holder) >= LATENCY_STEP)
+            && let Some(holder) = route.select_holder(context).filter(|id| context.has_link(*id))
+        {
+            context.probe_peer(holder);
+        }
         match route.decide_hedge(context) {
             (Hedge::Wait(_), _) => {}
             (Hedge::Start, cause) => self.ask_holder(context, route_id, cause),
