@@ -31,7 +31,7 @@ pub use index::{HOLDER_COUNT, Quorum, ShareIndex, THRESHOLD};
 pub use point::{Commitments, PointBytes};
 pub use scheme::{Curve, Scheme};
 pub use secret::SecretScalar;
-pub use share::{VerifiedShare, defer_share_check, verify_share};
+pub use share::{PackedShare, VerifiedShare, defer_share_check, verify_share};
 
 /// Whether the feature `stand-in-arithmetic` has replaced the curves with an insecure group.
 ///

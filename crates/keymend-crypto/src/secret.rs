@@ -21,6 +21,13 @@ impl SecretScalar {
         secret
     }
 
+    /// Like [`Self::from_bytes`], without a copy on the stack.
+    pub(crate) fn copy_from(bytes: &[u8; 32]) -> Self {
+        let mut secret = Self(Box::new([0; 32]));
+        secret.0.copy_from_slice(bytes);
+        secret
+    }
+
     /// Returns the secret in the curve's standard byte order.
     pub fn expose_bytes(&self) -> &[u8; 32] {
         &self.0

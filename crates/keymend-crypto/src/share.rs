@@ -4,6 +4,8 @@ use std::fmt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
+use zeroize::Zeroize;
+
 use crate::{
     Commitments, Curve, Error, Result, SecretScalar, ShareIndex,
     group::{Group, Scalar, dispatch},
@@ -105,6 +107,65 @@ pub fn defer_share_check(
     secret: SecretScalar,
 ) -> VerifiedShare {
     VerifiedShare { curve, index, secret, commitments: Some(commitments), is_valid: false.into() }
+}
+
+/// A [`VerifiedShare`] without allocations, for a value that already has a fixed address.
+///
+/// R7: it is valid only as the copy of a valid share, or after its own check. The default is invalid.
+pub struct PackedShare {
+    curve: Curve,
+    index: ShareIndex,
+    secret: [u8; 32],
+    is_valid: AtomicBool,
+}
+
+impl Default for PackedShare {
+    fn default() -> Self {
+        let (curve, index) = (Curve::ALL[0], ShareIndex::ALL[0]);
+        Self { curve, index, secret: *INVALID_SECRET.expose_bytes(), is_valid: false.into() }
+    }
+}
+
+impl PackedShare {
+    /// Copies `share` in place, since a move of this value would leave a copy of the secret.
+    pub fn copy_share(&mut self, share: &VerifiedShare) {
+        (self.curve, self.index) = (share.curve, share.index);
+        self.secret.copy_from_slice(share.secret.expose_bytes());
+        self.is_valid = (!share.is_check_pending()).into();
+    }
+
+    /// Like [`VerifiedShare::is_check_pending`].
+    pub fn is_check_pending(&self) -> bool {
+        !self.is_valid.load(Relaxed)
+    }
+
+    /// Like [`VerifiedShare::finish_check`].
+    pub fn finish_check(&self, commitments: &Commitments) -> Result<()> {
+        if self.is_check_pending() {
+            let secret = SecretScalar::copy_from(&self.secret);
+            verify_share(self.curve, commitments, self.index, secret)?;
+            self.is_valid.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Returns a copy of the share. If its check is pending, that uses `commitments`.
+    pub fn unpack_share(&self, commitments: SharedCommitments) -> VerifiedShare {
+        let is_valid = !self.is_check_pending();
+        VerifiedShare {
+            curve: self.curve,
+            index: self.index,
+            secret: SecretScalar::copy_from(&self.secret),
+            commitments: (!is_valid).then_some(commitments),
+            is_valid: is_valid.into(),
+        }
+    }
+}
+
+impl Drop for PackedShare {
+    fn drop(&mut self) {
+        self.secret.zeroize();
+    }
 }
 
 /// Checks `secret` against `commitments` at `index`.

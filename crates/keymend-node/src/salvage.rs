@@ -77,7 +77,9 @@ pub fn salvage_shares(
     directory.raise_format(keymend_store::BASE_DIRECTORY_FORMAT)?;
     let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
 
-    let entries = entries.into_iter().map(|(key_id, entry)| (key_id, Arc::unwrap_or_clone(entry)));
+    let entries = entries
+        .into_iter()
+        .map(|(key_id, entry)| (key_id, Arc::unwrap_or_clone(entry.unpack_entry())));
     let mut entries = BTreeMap::from_iter(entries);
     let (mut source_keys, mut salvaged_keys) = (BTreeSet::new(), BTreeSet::new());
     let (mut report, mut replaces_shares) = (SalvageReport::default(), false);

@@ -1,7 +1,6 @@
 //! What a node asks its driver to do.
 
 use std::fmt;
-use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::identity::PublicKey;
@@ -10,7 +9,7 @@ use serde::Serialize;
 use crate::api::{ErrorCode, RequestError, Response};
 use crate::cluster::SignedChange;
 use crate::encoding::hex_array;
-use crate::key::KeyEntry;
+use crate::key::PackedEntry;
 use crate::message::Frame;
 use crate::schedule::JobResult;
 use crate::{ChangeDigest, KeyId, NodeId, RecordDigest, RequestId};
@@ -64,7 +63,7 @@ pub enum Action {
         /// The key.
         key_id: KeyId,
         /// Replaces the stored entry; `None` deletes it.
-        entry: Option<Arc<KeyEntry>>,
+        entry: Option<PackedEntry>,
     },
     /// Append to the stored cluster state, fsync, then call [`crate::Node::handle_write_finished`].
     ///

@@ -7,7 +7,7 @@ use crate::KeyId;
 use crate::cluster::{LayoutId, Placement};
 use crate::entry_map::EntryMap;
 use crate::invariant::{InvariantResult, require_equal};
-use crate::key::{KeyEntry, KeyRecord};
+use crate::key::{KeyRecord, PackedEntry};
 
 /// The keys whose durable entry awaits a move.
 ///
@@ -30,7 +30,7 @@ impl MoveBacklog {
         }
     }
 
-    pub(crate) fn update_key(&mut self, key_id: KeyId, entry: &KeyEntry) {
+    pub(crate) fn update_key(&mut self, key_id: KeyId, entry: &PackedEntry) {
         match self.is_awaiting_move(entry) {
             true => self.key_ids.insert(key_id),
             false => self.key_ids.remove(&key_id),
@@ -52,9 +52,9 @@ impl MoveBacklog {
     }
 
     /// A version in any stage counts: it can still settle, and then replace the key's other versions.
-    pub(crate) fn is_awaiting_move(&self, entry: &KeyEntry) -> bool {
+    pub(crate) fn is_awaiting_move(&self, entry: &PackedEntry) -> bool {
         self.target.as_ref().is_some_and(|target| {
-            entry.versions.iter().any(|version| is_misplaced(&version.record, target))
+            entry.list_versions().any(|version| is_misplaced(version.record, target))
         })
     }
 

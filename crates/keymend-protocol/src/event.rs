@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::api::Request;
-use crate::key::{CertifiedRecord, KeyDetails, KeyEntry, KeyRecord};
+use crate::key::{CertifiedRecord, KeyDetails, KeyRecord, PackedEntry};
 use crate::route::{AuthorizedRequest, Requester};
 use crate::{BootId, KeyId, NodeId};
 
@@ -53,7 +53,7 @@ pub(crate) enum Event {
     /// R7: a share in memory has failed the commitment check, and is no longer in the key's entry.
     ShareCorrupted(KeyId),
     /// `entry` has replaced the durable entry of a key.
-    EntryChanged { key_id: KeyId, previous: Option<Arc<KeyEntry>>, entry: Arc<KeyEntry> },
+    EntryChanged { key_id: KeyId, previous: Option<PackedEntry>, entry: PackedEntry },
 }
 
 /// The highest known version of a key, which has not settled in time.

@@ -3,9 +3,12 @@
 //! Signing, helping and reporting read only durable entries (R7). A change starts from the latest
 //! entry, which includes the writes that are still in flight.
 
+use std::cell::OnceCell;
+use std::collections::btree_map::Entry::Occupied;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use elsa::FrozenBTreeMap;
 use keymend_crypto::Scheme;
 
 use crate::api::{ErrorCode, RequestError};
@@ -14,13 +17,15 @@ use crate::entry_map::EntryMap;
 use crate::erasure::ErasedKeys;
 use crate::event::Event;
 use crate::health::ProbeWrite;
-use crate::key::{ErasureCertificate, HeldVersion, KeyEntry, Stage, VersionId};
+use crate::key::{ErasureCertificate, HeldVersion, KeyEntry, PackedEntry, Stage, VersionId};
 use crate::lifecycle::LifecycleWrite;
 use crate::reconcile::RecoveryWrite;
 use crate::{Action, AuditEvent, Context, Instant, KeyId, Seed, StateDigest, WriteId};
 
 /// S6: bounds the size of an entry. Only repeated attempts to import or move an unsettled key add more than one.
 const MAX_RELEASED_VERSIONS: usize = 8;
+/// The unpacked entries are dropped beyond this number, which takes about 0.1 ms.
+const MAX_UNPACKED_ENTRIES: usize = 256;
 
 /// Who learns whether a write is durable, after the events of the write have been dispatched (R7).
 pub(crate) enum WriteOwner {
@@ -46,7 +51,7 @@ pub(crate) enum WriteContent {
 
 pub(crate) struct EntryWrite {
     key_id: KeyId,
-    entry: Arc<KeyEntry>,
+    entry: PackedEntry,
     certificate: Option<Arc<ErasureCertificate>>,
     /// T7: a certificate was in force, so the owner's change was not applied.
     is_refused: bool,
@@ -54,11 +59,26 @@ pub(crate) struct EntryWrite {
     is_erasure: bool,
 }
 
+struct StagedEntry {
+    write_id: WriteId,
+    packed: PackedEntry,
+    unpacked: OnceCell<Arc<KeyEntry>>,
+}
+
+impl StagedEntry {
+    fn get_entry(&self) -> &Arc<KeyEntry> {
+        self.unpacked.get_or_init(|| self.packed.unpack_entry())
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Keyring {
     durable: EntryMap,
+    /// The entries of `durable` that were read recently, so that readers can borrow them.
+    #[expect(clippy::redundant_allocation, reason = "the map lends only what a pointer refers to")]
+    unpacked: FrozenBTreeMap<KeyId, Box<Arc<KeyEntry>>>,
     /// The entry of each key's newest unfinished write.
-    staged: BTreeMap<KeyId, (WriteId, Arc<KeyEntry>)>,
+    staged: BTreeMap<KeyId, StagedEntry>,
     writes: BTreeMap<WriteId, PendingWrite>,
     /// V3: the released versions. They are stored with their keys' entries, and otherwise unused
     /// until a settle certificate appears.
@@ -81,19 +101,35 @@ impl Keyring {
 
     /// Returns the durable entry of `key_id`.
     pub(crate) fn get_entry(&self, key_id: &KeyId) -> Option<&KeyEntry> {
-        self.durable.get(key_id).map(AsRef::as_ref)
+        self.get_shared_entry(key_id).map(AsRef::as_ref)
+    }
+
+    /// Like [`Self::get_entry`], for a caller that keeps the entry.
+    pub(crate) fn get_shared_entry(&self, key_id: &KeyId) -> Option<&Arc<KeyEntry>> {
+        self.unpacked.get(key_id).or_else(|| {
+            let packed = self.durable.get(key_id)?;
+            let unpack_entry = || self.unpacked.insert(*key_id, Box::new(packed.unpack_entry()));
+            Some(packed.get_unpacked().unwrap_or_else(unpack_entry))
+        })
+    }
+
+    /// Bounds the memory of the entries that reads have unpacked.
+    pub(crate) fn trim_unpacked_entries(&mut self) {
+        if self.unpacked.len() > MAX_UNPACKED_ENTRIES {
+            self.unpacked.as_mut().clear();
+        }
     }
 
     /// Returns the durable entry of `key_id`, even if an erasure certificate has suspended it.
     pub(crate) fn find_durable(&self, key_id: &KeyId) -> Option<&Arc<KeyEntry>> {
-        self.durable.get(key_id).or_else(|| self.erased.find_suspended(key_id))
+        self.get_shared_entry(key_id).or_else(|| self.erased.find_suspended(key_id))
     }
 
     /// Returns the entry of `key_id` as it will be once the pending writes have finished.
     pub(crate) fn get_latest(&self, key_id: &KeyId) -> Option<&KeyEntry> {
         let staged =
             self.staged.get(key_id).filter(|_| self.erased.find_in_force(key_id).is_none());
-        staged.map(|(_, entry)| entry.as_ref()).or_else(|| self.get_entry(key_id))
+        staged.map(|staged| staged.get_entry().as_ref()).or_else(|| self.get_entry(key_id))
     }
 
     /// Returns the latest entry of `key_id` with its released versions.
@@ -114,8 +150,8 @@ impl Keyring {
     }
 
     /// Returns the latest entry of each key that has a write in flight.
-    pub(crate) fn list_staged(&self) -> impl Iterator<Item = (&KeyId, &KeyEntry)> {
-        self.staged.iter().map(|(key_id, (_, entry))| (key_id, entry.as_ref()))
+    pub(crate) fn list_staged(&self) -> impl Iterator<Item = (&KeyId, &PackedEntry)> {
+        self.staged.iter().map(|(key_id, staged)| (key_id, &staged.packed))
     }
 
     /// Returns whether a write of `key_id` is in flight.
@@ -135,9 +171,10 @@ impl Keyring {
     /// Returns a key with `seed` that is durable or being written, preferring a certified one.
     pub(crate) fn find_by_seed(&self, seed: Seed, excluded: Option<KeyId>) -> Option<KeyId> {
         let range = KeyId::new(seed, [0; 24])..=KeyId::new(seed, [0xff; 24]);
-        let staged = self.staged.range(range.clone()).map(|(key_id, (_, entry))| (key_id, entry));
-        let rank = |entry: &KeyEntry| {
-            (entry.get_floor().is_some(), entry.get_committed().next().is_some())
+        let staged =
+            self.staged.range(range.clone()).map(|(key_id, staged)| (key_id, &staged.packed));
+        let rank = |entry: &PackedEntry| {
+            (entry.get_floor().is_some(), entry.list_committed().next().is_some())
         };
         self.durable
             .range(range)
@@ -169,28 +206,53 @@ impl Context {
         let is_refused = self.is_key_erased(&key_id);
         // T7: a corrupt holder can show a certificate after a cancellation that this node has missed.
         let is_erasure = is_refused && self.can_erase_key(&key_id);
-        let staged = self.keys.staged.get(&key_id).map(|(_, entry)| entry);
+        let staged = self.keys.staged.get(&key_id).map(StagedEntry::get_entry);
         let latest = staged.or_else(|| self.keys.find_durable(&key_id)).filter(|_| !is_erasure);
         let mut entry = latest.map(|entry| KeyEntry::clone(entry)).unwrap_or_default();
         if !is_refused {
             change(&mut entry);
         }
         let entry = Arc::new(entry);
+        let packed = PackedEntry::new(&entry);
         let certificate = self.keys.erased.find_latest(&key_id).cloned();
         let released = self.keys.released.get(&key_id);
         let released = released.filter(|_| !is_erasure && entry.get_floor().is_none());
         let stored = match (released, &certificate) {
-            (None, None) => Some(entry.clone()).filter(|entry| !entry.is_empty()),
-            _ => Some(Arc::new(KeyEntry {
+            (None, None) => Some(packed.clone()).filter(|packed| !packed.is_empty()),
+            _ => Some(PackedEntry::from(KeyEntry {
                 released: released.cloned().unwrap_or_default(),
                 erasure_certificate: certificate.clone(),
                 ..KeyEntry::clone(&entry)
             })),
         };
-        let written =
-            EntryWrite { key_id, entry: entry.clone(), certificate, is_refused, is_erasure };
-        let write_id = self.register_write(WriteContent::Entry(written), owner.into());
-        self.keys.staged.insert(key_id, (write_id, entry));
+        let write = EntryWrite { key_id, entry: packed, certificate, is_refused, is_erasure };
+        self.start_entry_write(write, stored, owner.into());
+    }
+
+    /// Like [`Self::write_entry`], for the settled `entry` of a key that has none. R9: it stays packed.
+    pub(crate) fn write_new_entry(&mut self, key_id: KeyId, entry: PackedEntry, owner: WriteOwner) {
+        debug_assert!(self.keys.get_latest(&key_id).is_none() && entry.get_floor().is_some());
+        if self.keys.erased.find_latest(&key_id).is_some() {
+            let change = |empty: &mut KeyEntry| *empty = Arc::unwrap_or_clone(entry.unpack_entry());
+            return self.write_entry(key_id, change, owner);
+        }
+        let stored = Some(entry.clone());
+        let write =
+            EntryWrite { key_id, entry, certificate: None, is_refused: false, is_erasure: false };
+        self.start_entry_write(write, stored, owner);
+    }
+
+    fn start_entry_write(
+        &mut self,
+        write: EntryWrite,
+        stored: Option<PackedEntry>,
+        owner: WriteOwner,
+    ) {
+        let (key_id, packed) = (write.key_id, write.entry.clone());
+        let write_id = self.register_write(WriteContent::Entry(write), owner);
+        self.keys
+            .staged
+            .insert(key_id, StagedEntry { write_id, packed, unpacked: OnceCell::new() });
         self.actions.push_back(Action::PersistKey { write_id, key_id, entry: stored });
     }
 
@@ -229,8 +291,10 @@ impl Context {
                 return is_durable;
             }
         };
-        if self.keys.staged.get(&key_id).is_some_and(|(newest, _)| *newest == write_id) {
-            self.keys.staged.remove(&key_id);
+        if let Occupied(newest) = self.keys.staged.entry(key_id)
+            && newest.get().write_id == write_id
+        {
+            newest.remove();
         }
         if is_durable {
             self.record_entry_change(key_id, &entry);
@@ -240,7 +304,7 @@ impl Context {
             if is_erasure || entry.get_floor().is_some() {
                 self.keys.released.remove(&key_id);
             }
-            self.set_durable_entry(key_id, entry);
+            self.set_packed_entry(key_id, entry);
         }
         is_durable && !is_refused
     }
@@ -251,7 +315,10 @@ impl Context {
     }
 
     /// Takes over an entry that the store has loaded.
-    pub(crate) fn load_entry(&mut self, key_id: KeyId, mut entry: Arc<KeyEntry>) {
+    pub(crate) fn load_entry(&mut self, key_id: KeyId, packed: PackedEntry) {
+        let Some(mut entry) = packed.get_unpacked().cloned() else {
+            return self.set_packed_entry(key_id, packed);
+        };
         let versions = entry.versions.iter().chain(&entry.released);
         let unsettled = versions.filter(|held| held.get_stage() != Stage::Settled);
         self.keys.loaded_unsettled_versions.extend(unsettled.map(|held| held.id));
@@ -268,15 +335,23 @@ impl Context {
     }
 
     pub(crate) fn set_durable_entry(&mut self, key_id: KeyId, entry: Arc<KeyEntry>) {
+        self.set_packed_entry(key_id, PackedEntry::new(&entry));
+    }
+
+    /// Like [`Self::set_durable_entry`]. The driver's store can share the allocation of `entry`.
+    fn set_packed_entry(&mut self, key_id: KeyId, entry: PackedEntry) {
         let entry = self.keys.erased.suspend_entry(&key_id, entry);
-        let scheme = entry.versions.first().map(|version| version.record.descriptor.scheme);
         let previous = self.keys.durable.replace_entry(key_id, entry.clone());
+        if previous.is_some() {
+            self.keys.unpacked.as_mut().remove(&key_id);
+        }
+        let scheme = entry.list_versions().next().map(|version| version.record.descriptor.scheme);
         if scheme.is_some_and(|scheme| self.keys.schemes.insert(scheme)) {
             self.emit_event(Event::SchemeAdded);
         }
-        let count_held = |entry: &KeyEntry| usize::from(entry.get_committed().next().is_some());
+        let count_held = |entry: &PackedEntry| usize::from(entry.list_committed().next().is_some());
         self.keys.held_count =
-            self.keys.held_count + count_held(&entry) - previous.as_deref().map_or(0, count_held);
+            self.keys.held_count + count_held(&entry) - previous.as_ref().map_or(0, count_held);
         self.emit_event(Event::EntryChanged { key_id, previous, entry });
     }
 
@@ -289,8 +364,9 @@ impl Context {
     }
 
     /// Writes to the audit log what the replacement of the durable entry by `new` means.
-    fn record_entry_change(&mut self, key_id: KeyId, new: &KeyEntry) {
+    fn record_entry_change(&mut self, key_id: KeyId, new: &PackedEntry) {
         let Some(old) = self.keys.find_durable(&key_id).cloned() else { return };
+        let new = new.unpack_entry();
         if let Some(settled) = new.get_settled().filter(|settled| {
             old.get_floor() < Some(settled.id) && old.find_version(&settled.id.digest).is_some()
         }) {

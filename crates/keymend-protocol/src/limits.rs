@@ -16,6 +16,8 @@ pub struct Limits {
     pub inventory_page_keys: usize,
     /// Entries that a node examines for one inventory page, and on average for one range.
     pub inventory_scanned_keys: usize,
+    /// Common keys from which a differing bucket is compared in parts. A part has half as many.
+    pub inventory_part_keys: usize,
     /// A pull pauses while this many keys that its peer listed first are unconfirmed.
     pub unconfirmed_keys_per_peer: usize,
     /// No check opens a recovery task while the node has this many of its own.
@@ -34,6 +36,9 @@ pub struct Limits {
     pub range_keys: usize,
     /// Ranges between their request and their fsync. None starts while a quarter has all its answers.
     pub open_ranges: usize,
+    /// About what the repair of one key takes without ranges. A rebuild waits for absent helpers as long
+    /// as that would take for the keys that it lacks, so a wait in vain at most doubles its duration.
+    pub single_repair_time: Duration,
     /// Repair requests that wait at a helper. The default holds several requesters' windows.
     pub queued_repair_requests: usize,
     /// A helper's contributions per second, for all requesters together. Within a range, 8
@@ -117,6 +122,7 @@ impl Default for Limits {
         Self {
             inventory_page_keys: 384,
             inventory_scanned_keys: 8192,
+            inventory_part_keys: 32,
             unconfirmed_keys_per_peer: 100_000,
             local_tasks: 16_384,
             suggested_tasks_per_peer: 2048,
@@ -126,6 +132,7 @@ impl Default for Limits {
             stalled_keys_per_tick: 512,
             range_keys: 512,
             open_ranges: 64,
+            single_repair_time: Duration::from_micros(100),
             queued_repair_requests: 8192,
             contributions_per_second: 20_000,
             swept_keys_per_slice: 256,

@@ -3,7 +3,6 @@
 //! The fields of [`Node`] are private, so only this module can change more than one subsystem.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::identity::SigningKey;
@@ -21,7 +20,7 @@ use crate::entropy::EntropySource;
 use crate::erasure::Erasures;
 use crate::event::Event;
 use crate::health::{self, Health};
-use crate::key::KeyEntry;
+use crate::key::PackedEntry;
 use crate::keyring::WriteOwner;
 use crate::lifecycle::Lifecycle;
 use crate::link::PendingVote;
@@ -88,7 +87,7 @@ impl Node {
         config: NodeConfig,
         identity: SigningKey,
         cluster: ClusterState,
-        entries: impl IntoIterator<Item = (KeyId, impl Into<Arc<KeyEntry>>)>,
+        entries: impl IntoIterator<Item = (KeyId, impl Into<PackedEntry>)>,
         entropy: EntropySource,
         time: Time,
     ) -> Self {
@@ -108,14 +107,13 @@ impl Node {
             context,
         };
         // The map appends in constant time.
-        let mut entries: Vec<(_, Arc<KeyEntry>)> =
+        let mut entries: Vec<(_, PackedEntry)> =
             entries.into_iter().map(|(key_id, entry)| (key_id, entry.into())).collect();
         entries.sort_by_key(|(key_id, _)| *key_id);
         for (index, (key_id, entry)) in entries.iter().enumerate() {
             if index % PREFETCH_COUNT == 0 {
-                crate::key::prefetch_entries(
-                    entries[index..].iter().take(PREFETCH_COUNT).map(|(_, entry)| &**entry),
-                );
+                let next_entries = entries[index..].iter().take(PREFETCH_COUNT);
+                next_entries.for_each(|(_, entry)| entry.prefetch_entry());
             }
             // An erasure certificate alone shows no other key.
             if !entry.is_empty() {
@@ -135,6 +133,7 @@ impl Node {
 
     /// Advances the clocks.
     pub fn set_time(&mut self, time: Time) {
+        self.context.keys.trim_unpacked_entries();
         if time.has_jumped_since(std::mem::replace(&mut self.context.time, time)) {
             // S9: another run of this process may have used them.
             self.signing.erase_secrets(&mut self.context);
@@ -560,20 +559,24 @@ impl Node {
                 reconciler.check_key(context, key_id);
             }
             Event::EntryChanged { key_id, previous, entry } => {
-                reconciler.update_inventories(context, key_id, previous.as_deref(), &entry);
+                reconciler.update_inventories(context, key_id, previous.as_ref(), &entry);
                 reconciler.update_unsettled_key(context, key_id, &entry);
                 self.health.count_entry_change(
                     context,
                     reconciler,
                     key_id,
-                    previous.as_deref(),
+                    previous.as_ref(),
                     &entry,
                 );
-                self.catalog.record_entry_change(previous.as_deref(), &entry);
+                self.catalog.record_entry_change(previous.as_ref(), &entry);
                 self.sweep.record_new_entry(context, key_id, &entry);
                 self.erasures.open_erasure(context, key_id);
                 if let Some(previous) = &previous {
-                    self.signing.handle_entry_change(context, previous, &entry);
+                    self.signing.handle_entry_change(
+                        context,
+                        &previous.unpack_entry(),
+                        &entry.unpack_entry(),
+                    );
                 }
             }
         }

@@ -13,7 +13,7 @@ use crate::api::{
 use crate::cluster::{Permission, Placement};
 use crate::encoding::hash_parts;
 use crate::erasure::Erasures;
-use crate::key::{HeldVersion, Stage};
+use crate::key::{PackedEntry, Stage};
 use crate::lifecycle::Lifecycle;
 use crate::list::Listings;
 use crate::policy::compute_client_remaining_ms;
@@ -346,30 +346,31 @@ impl NodeView<'_> {
 
     /// Returns this node's state for `key_id`, with salted hashes of its shares if `salt` is given.
     pub(crate) fn report_key(&self, key_id: KeyId, salt: Option<[u8; 16]>) -> KeyReport {
-        let versions =
-            self.context.keys.get_entry(&key_id).map_or(&[][..], |entry| &entry.versions);
-        let report_version = |version: &HeldVersion| VersionReport {
-            id: version.id,
-            stage: version.get_stage(),
-            holders: version.record.holders,
-            share_hash: salt.map(|salt| {
-                RecordDigest(hash_parts(
-                    "keymend/1/share-hash",
-                    &[&salt, version.share.expose_secret().expose_bytes()],
-                ))
-            }),
+        let entry = self.context.keys.get_entries().get(&key_id);
+        let list_versions = || entry.into_iter().flat_map(PackedEntry::list_versions);
+        let hash_share = |digest| {
+            let salt = salt?;
+            let held = self.context.keys.get_entry(&key_id)?.find_version(&digest)?;
+            let share = held.share.expose_secret().expose_bytes();
+            Some(RecordDigest(hash_parts("keymend/1/share-hash", &[&salt, share])))
         };
+        let versions = list_versions().map(|version| VersionReport {
+            id: version.id,
+            stage: version.stage,
+            holders: version.record.holders,
+            share_hash: hash_share(version.id.digest),
+        });
         let mut waits = WaitList::default();
         self.reconciler.collect_key_wait(key_id, &mut waits);
-        if versions.iter().any(|version| version.get_stage() != Stage::Settled) {
+        if list_versions().any(|version| version.stage != Stage::Settled) {
             self.lifecycle.collect_key_waits(key_id, &mut waits);
         }
         KeyReport {
             key_id,
             waits: waits.0,
-            scheme: versions.first().map(|version| version.record.descriptor.scheme),
+            scheme: list_versions().next().map(|version| version.record.descriptor.scheme),
             state: self.reconciler.get_key_state(self.context, &key_id),
-            versions: versions.iter().map(report_version).collect(),
+            versions: versions.collect(),
             settled_record: None,
         }
     }

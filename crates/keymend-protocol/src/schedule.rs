@@ -50,7 +50,7 @@ pub(crate) enum JobResult {
     Changes(LinkId, ChangeResult),
     /// The job has only freed memory.
     Freed,
-    HolderCounts(HolderHistogram),
+    HolderCounts(BTreeMap<usize, HolderHistogram>),
     ReportPart(Requester, InspectionPage),
     /// The keys in which the sweep has found a corrupt share.
     Scrub(crate::scrub::ScrubResult),

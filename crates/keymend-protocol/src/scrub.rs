@@ -9,7 +9,7 @@ use std::time::Duration;
 use keymend_crypto::verify_share;
 
 use crate::event::Event;
-use crate::key::{EntryError, HeldVersion, KeyEntry};
+use crate::key::{EntryError, HeldVersion, KeyEntry, PackedEntry};
 use crate::schedule::JobResult;
 use crate::{Action, Alarm, Context, Instant, KeyId, Priority};
 
@@ -40,9 +40,8 @@ pub(crate) enum ScrubResult {
 
 impl Scrub {
     /// Plans the first pass if the loaded `entry` has a deferred check.
-    pub(crate) fn record_loaded_entry(&mut self, entry: &KeyEntry) {
-        let is_pending = |version: &HeldVersion| version.share.is_check_pending();
-        if self.deferred_start.is_none() && entry.versions.iter().any(is_pending) {
+    pub(crate) fn record_loaded_entry(&mut self, entry: &PackedEntry) {
+        if self.deferred_start.is_none() && entry.is_check_pending() {
             self.deferred_start = Some(KeyId::MIN);
         }
     }
@@ -65,8 +64,9 @@ impl Scrub {
         let entries = take_slice(context, &mut self.next_start, key_count);
         if !entries.is_empty() {
             context.start_job(Priority::Background, move || {
-                let corrupt =
-                    entries.iter().filter(|(_, entry)| !entry.versions.iter().all(is_intact));
+                let corrupt = entries
+                    .iter()
+                    .filter(|(_, entry)| !entry.unpack_entry().versions.iter().all(is_intact));
                 JobResult::Scrub(ScrubResult::CorruptKeys(
                     corrupt.map(|(key_id, _)| *key_id).collect(),
                 ))
@@ -108,7 +108,7 @@ fn take_slice(
     context: &Context,
     start: &mut Option<KeyId>,
     key_count: usize,
-) -> Vec<(KeyId, Arc<KeyEntry>)> {
+) -> Vec<(KeyId, PackedEntry)> {
     let mut entries = context.keys.get_entries().range(start.unwrap_or(KeyId::MIN)..);
     let slice = entries.by_ref().take(key_count).map(|(key_id, entry)| (*key_id, entry.clone()));
     let slice = slice.collect();

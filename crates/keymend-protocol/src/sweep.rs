@@ -3,12 +3,13 @@
 //! It visits all keys only after a change of the layouts, and otherwise those that await a move.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::backlog::{MoveBacklog, is_misplaced};
 use crate::cluster::LayoutId;
 use crate::event::{Event, ResharingSource};
-use crate::key::{HeldVersion, KeyEntry, KeyRecord};
+use crate::key::{HeldVersion, KeyEntry, KeyRecord, PackedEntry};
 use crate::keyring::WriteOwner;
 use crate::lifecycle::Lifecycle;
 use crate::reconcile::Reconciler;
@@ -126,7 +127,7 @@ impl Sweep {
     ) -> Vec<NodeId> {
         let find_holder = |key_id| {
             let holder = reconciler.get_deciding_holder(key_id)?;
-            self.backlog.is_awaiting_move(context.keys.get_entry(key_id)?).then_some(holder)
+            self.backlog.is_awaiting_move(context.keys.get_entries().get(key_id)?).then_some(holder)
         };
         let holders: BTreeSet<_> =
             reconciler.list_unsettled_keys().filter_map(find_holder).collect();
@@ -164,8 +165,12 @@ impl Sweep {
         pass: &mut Pass,
         key_id: KeyId,
     ) {
-        let Some(entry) = &context.keys.get_entries().get(&key_id).cloned() else { return };
-        self.backlog.update_key(key_id, entry);
+        let Some(packed) = context.keys.get_entries().get(&key_id) else { return };
+        self.backlog.update_key(key_id, packed);
+        if packed.find_settled().is_some_and(|settled| !context.needs_move(settled.record)) {
+            return;
+        }
+        let entry = &packed.unpack_entry();
         let Some(settled) = entry.get_settled() else {
             return self.drop_stale_forwarding_record(context, key_id, entry);
         };
@@ -282,10 +287,11 @@ impl Sweep {
         &mut self,
         context: &mut Context,
         key_id: KeyId,
-        entry: &KeyEntry,
+        entry: &PackedEntry,
     ) {
         self.backlog.update_key(key_id, entry);
-        self.has_stale_record |= context.has_stale_forwarding_record(&key_id, entry);
+        let is_stale = |entry: &Arc<_>| context.has_stale_forwarding_record(&key_id, entry);
+        self.has_stale_record |= entry.get_unpacked().is_some_and(is_stale);
     }
 }
 

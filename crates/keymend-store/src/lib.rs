@@ -40,6 +40,6 @@ pub use header::{BASE_DIRECTORY_FORMAT, DIRECTORY_FORMAT_VERSION, FORMAT_VERSION
 pub use reseal::reseal_directory;
 pub use sealing_key::{SealingKey, SealingKeyError};
 pub use shares::{
-    DamageReport, FREE_BLOCK, MAX_VALUE_LENGTH, OpenReport, RecordKey, SHARE_FILE_NAME,
+    DamageReport, FREE_BLOCK, MAX_VALUE_LENGTH, OpenReport, RecordKey, RecordMap, SHARE_FILE_NAME,
     ScrubReport, ShareStore, WriteOperation,
 };

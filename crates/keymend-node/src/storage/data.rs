@@ -1,15 +1,50 @@
 //! The files that a restart needs, and the copy in memory from which they are written again.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use keymend_protocol::KeyId;
-use keymend_protocol::key::KeyEntry;
-use keymend_store::{DataDirectory, ShareStore, StoreError, WriteOperation};
-use zeroize::Zeroizing;
+use keymend_protocol::key::{KeyEntry, PackedEntry};
+use keymend_store::{DataDirectory, RecordMap, ShareStore, StoreError, WriteOperation};
 
 use super::{ClusterStore, MarkerFiles};
+
+/// Holds about 10 encoded entries.
+const CHUNK_LENGTH: usize = 12 * 1024;
+
+/// The encoded entries of one batch. A chunk never grows, since that would leave a copy of its shares.
+#[derive(Default)]
+struct ValueBuffer {
+    chunks: Vec<Vec<u8>>,
+    /// The used part of the last chunk.
+    used_length: usize,
+}
+
+impl ValueBuffer {
+    /// Returns the index of the chunk that has the encoded `entry`, and its range there.
+    fn push_entry(&mut self, entry: &PackedEntry) -> (usize, Range<usize>) {
+        let entry = entry.unpack_entry();
+        let max_length = entry.get_max_encoded_length();
+        if self.chunks.last().is_none_or(|chunk| chunk.len() - self.used_length < max_length) {
+            self.chunks.push(vec![0; max_length.max(CHUNK_LENGTH)]);
+            self.used_length = 0;
+        }
+        let (index, start) = (self.chunks.len() - 1, self.used_length);
+        self.used_length += entry.encode_into(&mut self.chunks[index][start..]);
+        (index, start..self.used_length)
+    }
+}
+
+impl Drop for ValueBuffer {
+    /// `Zeroizing` writes single bytes, which was a fifth of this thread's time in a rebuild.
+    fn drop(&mut self) {
+        for chunk in &mut self.chunks {
+            chunk.fill(0);
+            zeroize::optimization_barrier(chunk.as_slice());
+        }
+    }
+}
 
 /// The content of the data directory, without the audit log.
 pub(crate) struct StoredData {
@@ -17,17 +52,17 @@ pub(crate) struct StoredData {
     pub(super) store: ShareStore,
     pub(super) cluster_store: ClusterStore,
     /// The durable entries. The node refers to the same allocations.
-    entries: BTreeMap<KeyId, Arc<KeyEntry>>,
+    entries: RecordMap<PackedEntry>,
     /// R8: whether this incarnation has ever found its store not whole.
     pub has_lost_store: bool,
 }
 
 impl StoredData {
-    /// `entries` are what was loaded from `store`.
+    /// `entries` are what was loaded from `store`, in ascending order.
     pub fn new(
         directory: DataDirectory,
         store: ShareStore,
-        entries: &[(KeyId, Arc<KeyEntry>)],
+        entries: &[(KeyId, PackedEntry)],
         cluster_store: ClusterStore,
     ) -> Self {
         Self {
@@ -37,7 +72,9 @@ impl StoredData {
             directory,
             store,
             cluster_store,
-            entries: entries.iter().cloned().collect(),
+            entries: RecordMap::from_sorted(
+                entries.iter().map(|(key_id, entry)| (key_id.0, entry.clone())),
+            ),
         }
     }
 
@@ -49,24 +86,19 @@ impl StoredData {
     /// Durably replaces or deletes `entries`.
     pub(super) fn write_entries(
         &mut self,
-        entries: BTreeMap<KeyId, Option<Arc<KeyEntry>>>,
+        entries: BTreeMap<KeyId, Option<PackedEntry>>,
     ) -> Result<(), StoreError> {
-        // Zeroing a buffer of the maximum length for each entry would cost more than sealing it.
-        let max_length =
-            entries.values().flatten().map(|entry| entry.get_max_encoded_length()).max();
-        let mut buffer = Zeroizing::new(vec![0; max_length.unwrap_or(0)]);
-        let mut encode_entry = |entry: &KeyEntry| {
-            let length = entry.encode_into(&mut buffer);
-            Zeroizing::new(Box::<[u8]>::from(&buffer[..length]))
-        };
+        entries.values().flatten().for_each(PackedEntry::prefetch_entry);
+        let mut buffer = ValueBuffer::default();
         let values: Vec<_> = entries
             .iter()
-            .map(|(key_id, entry)| (key_id.0, entry.as_deref().map(&mut encode_entry)))
+            .map(|(key_id, entry)| (key_id.0, entry.as_ref().map(|entry| buffer.push_entry(entry))))
             .collect();
         let operations: Vec<_> = values
             .iter()
             .map(|(key, value)| match value {
-                Some(value) => {
+                Some((chunk, range)) => {
+                    let value = &buffer.chunks[*chunk][range.clone()];
                     #[cfg(feature = "plaintext-tap")]
                     crate::tap::record_stored_value(key, value);
                     WriteOperation::Put { key: *key, value }
@@ -77,8 +109,8 @@ impl StoredData {
         self.store.write_batch(&operations)?;
         for (key_id, entry) in entries {
             match entry {
-                Some(entry) => self.entries.insert(key_id, entry),
-                None => self.entries.remove(&key_id),
+                Some(entry) => self.entries.insert(key_id.0, entry),
+                None => self.entries.remove(&key_id.0),
             };
         }
         Ok(())
@@ -87,9 +119,10 @@ impl StoredData {
     /// Writes the records of `key_ids` again from memory.
     pub(super) fn rewrite_entries(&mut self, key_ids: &[KeyId]) -> Result<(), StoreError> {
         // D1: a record that is unreadable for the moment is better than an invalid share.
-        let is_valid = |entry: &&Arc<KeyEntry>| KeyEntry::decode(&entry.encode()).is_ok();
+        let is_valid =
+            |entry: &&PackedEntry| KeyEntry::decode(&entry.unpack_entry().encode()).is_ok();
         let entries = key_ids.iter().filter_map(|key_id| {
-            Some((*key_id, Some(Arc::clone(self.entries.get(key_id).filter(is_valid)?))))
+            Some((*key_id, Some(self.entries.get(&key_id.0).filter(is_valid)?.clone())))
         });
         self.write_entries(entries.collect())
     }
@@ -114,7 +147,8 @@ impl StoredData {
                     self.store.keep_loss_evidence();
                 }
             }
-            let records = self.entries.iter().map(|(key_id, entry)| (key_id.0, entry.encode()));
+            let records =
+                self.entries.iter().map(|(key, entry)| (*key, entry.unpack_entry().encode()));
             self.store.rewrite_file(&self.directory, records)?;
         }
         Ok(())

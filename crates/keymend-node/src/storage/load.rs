@@ -1,11 +1,10 @@
 //! Reads and verifies a data directory at start-up.
 
 use std::num::NonZeroUsize;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use keymend_protocol::KeyId;
-use keymend_protocol::key::{EntryError, KeyEntry};
+use keymend_protocol::key::{EntryError, KeyEntry, PackedEntry};
 use keymend_store::{DataDirectory, ShareStore};
 
 use super::MarkerFiles;
@@ -15,7 +14,7 @@ use crate::NodeError;
 /// the others. So a systematic fault still ends it before the node has a link.
 pub(crate) const EAGER_ENTRY_COUNT: usize = 16_384;
 
-type Entries = Vec<(KeyId, Arc<KeyEntry>)>;
+type Entries = Vec<(KeyId, PackedEntry)>;
 
 /// Opens the share store, and verifies the shares of `eager_count` entries against their commitments.
 /// The others are verified before their first use (R7). The entries are in ascending order.
@@ -34,7 +33,7 @@ pub(crate) fn load_entries(
             Ok(_) => KeyEntry::decode(value),
             Err(_) => KeyEntry::decode_deferred(value),
         };
-        result.map(Arc::new).map_err(Box::new)
+        result.map(PackedEntry::from).map_err(Box::new)
     };
     let (mut store, report, decoded_entries) =
         ShareStore::open_decoded(directory, max_thread_count, decode_entry)?;

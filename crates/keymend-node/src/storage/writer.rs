@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use keymend_protocol::cluster::SignedChange;
-use keymend_protocol::key::KeyEntry;
+use keymend_protocol::key::PackedEntry;
 use keymend_protocol::{KeyId, WriteId};
 use keymend_store::StoreError;
 
@@ -31,7 +31,7 @@ pub(crate) struct StoreWriter {
 /// A change of the data directory.
 pub(crate) enum Write {
     /// Replaces or deletes a key's entry.
-    Key(KeyId, Option<Arc<KeyEntry>>),
+    Key(KeyId, Option<PackedEntry>),
     /// Appends to the cluster state.
     Cluster(Vec<SignedChange>),
 }
@@ -137,7 +137,7 @@ impl StorageThread {
         self.events.send_event(Event::WritesFinished { outcomes, is_cluster_stored });
     }
 
-    fn write_entries(&mut self, entries: BTreeMap<KeyId, Option<Arc<KeyEntry>>>) -> bool {
+    fn write_entries(&mut self, entries: BTreeMap<KeyId, Option<PackedEntry>>) -> bool {
         let start = Instant::now();
         let result = self.data.write_entries(entries);
         self.metrics.commit_duration.observe(start.elapsed().as_secs_f64());

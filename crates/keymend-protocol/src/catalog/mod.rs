@@ -31,7 +31,7 @@ pub use self::table::{CatalogJob, CatalogStore, CatalogTable, MemoryCatalog, Sum
 use crate::api::NodeState;
 use crate::cluster::LayoutId;
 use crate::event::Event;
-use crate::key::{KeyEntry, KeyRecord};
+use crate::key::{KeyRecord, PackedEntry};
 use crate::reconcile::{Reconciler, has_earlier_layout};
 use crate::schedule::{Timer, TimerId};
 use crate::{Context, Instant, KeyId, NodeId};
@@ -238,8 +238,12 @@ impl Catalog {
         self.queue_row(Row::from_record(record));
     }
 
-    pub(crate) fn record_entry_change(&mut self, previous: Option<&KeyEntry>, entry: &KeyEntry) {
-        if self.has_scanned && entry.get_floor() > previous.and_then(KeyEntry::get_floor) {
+    pub(crate) fn record_entry_change(
+        &mut self,
+        previous: Option<&PackedEntry>,
+        entry: &PackedEntry,
+    ) {
+        if self.has_scanned && entry.get_floor() > previous.and_then(PackedEntry::get_floor) {
             Row::from_entry(entry).into_iter().for_each(|row| self.queue_row(row));
         }
     }

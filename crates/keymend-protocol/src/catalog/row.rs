@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::LayoutId;
 use crate::encoding::hash_value;
-use crate::key::{KeyEntry, KeyRecord, VersionId};
+use crate::key::{KeyRecord, PackedEntry, VersionId};
 use crate::{KeyId, Namespace};
 
 /// The number of children of a [`Prefix`].
@@ -36,10 +36,10 @@ impl Row {
     }
 
     /// Returns the row of the highest settled version that `entry` has or forwards to.
-    pub(super) fn from_entry(entry: &KeyEntry) -> Option<Self> {
-        let held = entry.get_settled().map(|held| &held.record);
-        let records = held.into_iter().chain(entry.successor.iter().map(|known| &known.record));
-        records.map(|record| Self::from_record(record)).max()
+    pub(super) fn from_entry(entry: &PackedEntry) -> Option<Self> {
+        let held = entry.find_settled().map(|version| version.record);
+        let successor = entry.get_unpacked().and_then(|entry| entry.successor.as_ref());
+        held.into_iter().chain(successor.map(|known| &*known.record)).map(Self::from_record).max()
     }
 
     /// Returns whether this row's version is above `version`.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::event::Event;
-use crate::key::{ErasureCertificate, KeyEntry};
+use crate::key::{ErasureCertificate, KeyEntry, PackedEntry};
 use crate::{Context, KeyId};
 
 struct HeldCertificate {
@@ -51,12 +51,12 @@ impl ErasedKeys {
     }
 
     /// Returns the part of the durable `entry` of `key_id` that the other subsystems see.
-    pub(crate) fn suspend_entry(&mut self, key_id: &KeyId, entry: Arc<KeyEntry>) -> Arc<KeyEntry> {
+    pub(crate) fn suspend_entry(&mut self, key_id: &KeyId, entry: PackedEntry) -> PackedEntry {
         let Some(held) = self.0.get_mut(key_id).filter(|held| held.is_in_force) else {
             return entry;
         };
-        held.suspended = Some(entry).filter(|entry| !entry.is_empty());
-        Arc::default()
+        held.suspended = Some(entry.unpack_entry()).filter(|entry| !entry.is_empty());
+        KeyEntry::default().into()
     }
 }
 

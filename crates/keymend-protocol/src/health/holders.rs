@@ -1,5 +1,6 @@
 //! R10: the definition of a verified holder. Every count, check and choice of dealers uses it.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use keymend_crypto::THRESHOLD;
@@ -12,15 +13,23 @@ use crate::reconcile::{KeySet, Reconciler};
 use crate::{Context, KeyId, NodeId};
 
 /// What a responsive node has shown about itself.
-#[derive(PartialEq, Eq)]
 pub(super) struct HolderState {
-    can_sign: bool,
+    pub(super) can_sign: bool,
     pub(super) is_complete: bool,
     /// The keys of this node whose current share it lacks.
     missing_keys: Option<Arc<KeySet>>,
 }
 
 impl HolderState {
+    /// Returns whether `other` says the same about each key in `buckets`.
+    pub(super) fn is_equal_within(&self, other: &Self, buckets: RangeInclusive<u8>) -> bool {
+        let [own_keys, other_keys] = [self, other].map(|state| {
+            state.missing_keys.iter().flat_map(|keys| keys.list_buckets(buckets.clone()))
+        });
+        (self.can_sign, self.is_complete) == (other.can_sign, other.is_complete)
+            && own_keys.eq(other_keys)
+    }
+
     pub(super) fn meets_requirement(&self, key_id: &KeyId, requirement: Requirement) -> bool {
         let has_share = self.missing_keys.as_ref().is_none_or(|keys| !keys.contains(key_id));
         has_share && (requirement == Requirement::Share || self.can_sign)

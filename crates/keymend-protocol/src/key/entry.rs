@@ -1,6 +1,5 @@
 //! Everything that a node stores for one key.
 
-use std::hint::black_box;
 use std::sync::Arc;
 
 use keymend_crypto::{SecretScalar, ShareIndex, VerifiedShare, defer_share_check};
@@ -322,23 +321,6 @@ impl KeyEntry {
     pub fn finish_checks(&self) -> Result<(), EntryError> {
         let mut versions = self.versions.iter().chain(&self.released);
         Ok(versions.try_for_each(|version| version.share.finish_check())?)
-    }
-}
-
-/// Loads `entries` into the processor's cache. Each is a chain of cold allocations, and in loops this
-/// short the processor overlaps their cache misses.
-pub(crate) fn prefetch_entries<'a>(entries: impl Iterator<Item = &'a KeyEntry>) {
-    let versions: Vec<_> = entries.filter_map(|entry| entry.versions.first()).collect();
-    let parts: Vec<_> = versions
-        .iter()
-        .map(|held| (&*held.record, held.certificate.as_deref(), held.id.digest.0[0]))
-        .collect();
-    for (record, certificate, _) in &parts {
-        black_box((
-            record.holders,
-            record.descriptor.scheme,
-            certificate.map(Certificate::get_stage),
-        ));
     }
 }
 

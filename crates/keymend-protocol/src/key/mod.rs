@@ -4,8 +4,9 @@ mod entry;
 mod erasure;
 #[cfg(test)]
 pub(crate) mod fixture;
+mod packed;
 
-pub(crate) use entry::prefetch_entries;
 pub use entry::{EntryError, HeldVersion, KeyEntry, StoredEntry, StoredVersion};
 pub use erasure::{Destruction, ErasureCertificate};
 pub use keymend_types::key::*;
+pub use packed::PackedEntry;

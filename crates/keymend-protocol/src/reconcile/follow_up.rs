@@ -12,7 +12,7 @@ use super::view::View;
 use crate::api::KeyState;
 use crate::deal::{is_layout_outdated, is_stranded};
 use crate::event::{Event, ResharingSource, Stall};
-use crate::key::{CertifiedRecord, KeyEntry, Stage, VersionId};
+use crate::key::{CertifiedRecord, KeyEntry, PackedEntry, Stage, VersionId};
 use crate::settle::{SettleMessage, Step};
 use crate::{Context, Instant, KeyId, NodeId, RecordDigest};
 
@@ -68,9 +68,14 @@ impl Reconciler {
         &mut self,
         context: &mut Context,
         key_id: KeyId,
-        entry: &KeyEntry,
+        entry: &PackedEntry,
     ) {
         let previous = self.unsettled.remove(&key_id);
+        let Some(entry) = entry.get_unpacked() else {
+            // The entry has one version, which is settled.
+            self.dropped_creations.remove(&key_id);
+            return;
+        };
         // The entries of the disk are loaded before a recovery can complete.
         let is_new_creation =
             previous.as_ref().map_or(self.tracker.has_completed(), |key| key.is_new_creation)

@@ -1,7 +1,7 @@
 //! The reconciler's timers, job results and writes.
 
 use super::Reconciler;
-use super::page::{InventoryPage, MissingKeys, send_page};
+use super::page::{InventoryPage, PageComparison, send_page};
 use super::round::RoundKind;
 use super::view::CheckedView;
 use crate::key::HeldVersion;
@@ -24,7 +24,7 @@ pub(crate) enum RecoveryResult {
     /// The answer to the pull of a peer's process.
     FilledPage(NodeId, Option<BootId>, InventoryPage),
     /// A peer's page, and the keys that it lacks.
-    ComparedPage(NodeId, InventoryPage, MissingKeys),
+    ComparedPage(NodeId, InventoryPage, PageComparison),
     View(CheckedView),
     Share(RepairTarget, Option<HeldVersion>),
     AnsweredRange(AnsweredRange),
@@ -72,8 +72,8 @@ impl Reconciler {
             RecoveryResult::FilledPage(peer, boot_id, page) => {
                 send_page(context, peer, boot_id, page)
             }
-            RecoveryResult::ComparedPage(peer, page, missing_keys) => {
-                self.accept_page(context, peer, page, missing_keys)
+            RecoveryResult::ComparedPage(peer, page, comparison) => {
+                self.accept_page(context, peer, page, comparison)
             }
             RecoveryResult::AnsweredRange(answer) => answer.send_response(context),
             RecoveryResult::CheckedRange(range_id, checked) => {

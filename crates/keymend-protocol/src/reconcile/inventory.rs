@@ -2,7 +2,7 @@
 //!
 //! Each node keeps, per peer, a sum of hashes of the committed versions that name both as holders,
 //! in 256 buckets by the first byte of the key ID. Equal sums cost nothing further; otherwise the
-//! node pulls the peer's list of the buckets that differ.
+//! node pulls the peer's list of the buckets that differ, or of the [`super::parts`] of large ones.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use super::ranges::RangePass;
 use super::{KeySet, ReconcileMessage, Reconciler, RecoveryEvent, compute_layout_tag};
 use crate::api::KeyState;
 use crate::cluster::Holders;
-use crate::key::{KeyEntry, Stage, VersionId};
+use crate::key::{PackedEntry, Stage, VersionId};
 use crate::{BootId, Context, Instant, KeyId, NodeId};
 
 pub(super) const BUCKET_COUNT: usize = 256;
@@ -26,6 +26,8 @@ const PULL_INTERVAL: Duration = Duration::from_secs(3);
 const REBUILD_PULL_INTERVAL: Duration = Duration::from_secs(12);
 /// The longest interval after a slow pull of a recovering peer.
 const MAX_PULL_INTERVAL: Duration = Duration::from_secs(60);
+/// A pull of a peer that is being rebuilt can list all its keys. Each that it lacked adds this interval.
+const PULL_INTERVAL_PER_KEY: Duration = Duration::from_micros(200);
 /// Lets the peers that start together share one repetition of a pull.
 const REPEATED_PULL_DELAY: Duration = Duration::from_millis(15);
 
@@ -34,7 +36,7 @@ pub(super) struct PeerInventory {
     /// This node's sums; empty until the two nodes have a key in common.
     bucket_digests: Vec<u128>,
     /// The number of versions in those sums.
-    version_count: u32,
+    pub(super) version_count: u32,
     /// The peer's first pull since this node started has covered the key IDs below this one.
     pub(super) heard_until: Option<KeyId>,
     pub(super) is_synced: bool,
@@ -142,6 +144,11 @@ impl PeerInventory {
     }
 }
 
+/// Returns what a committed `version` adds to a digest.
+pub(super) fn compute_version_hash(version: VersionId, stage: Stage) -> u128 {
+    u128::from_le_bytes(version.digest.0.as_chunks().0[usize::from(stage == Stage::Settled)])
+}
+
 impl Reconciler {
     /// Returns the keys whose current share `holder` lacked in the latest comparison, or `None` if
     /// none has finished with its present process.
@@ -184,17 +191,15 @@ impl Reconciler {
         &mut self,
         context: &mut Context,
         key_id: KeyId,
-        old: Option<&KeyEntry>,
-        new: &KeyEntry,
+        old: Option<&PackedEntry>,
+        new: &PackedEntry,
     ) {
         let removed =
-            old.into_iter().flat_map(KeyEntry::get_committed).map(|version| (version, true));
+            old.into_iter().flat_map(PackedEntry::list_committed).map(|version| (version, true));
         for (version, is_removed) in
-            removed.chain(new.get_committed().map(|version| (version, false)))
+            removed.chain(new.list_committed().map(|version| (version, false)))
         {
-            let halves = version.id.digest.0.as_chunks().0;
-            let hash =
-                u128::from_le_bytes(halves[usize::from(version.get_stage() == Stage::Settled)]);
+            let hash = compute_version_hash(version.id, version.stage);
             for holder in version.record.holders.into_iter().filter(|holder| *holder != context.id)
             {
                 let PeerInventory { bucket_digests: digests, version_count, .. } =
@@ -261,7 +266,9 @@ impl Reconciler {
         inventory.may_lack_keys = may_lack_keys;
         if may_lack_keys && self.tracker.has_completed() {
             // R11: the pulls of a whole cell must leave most of a slow link to the peer's repairs.
-            pull_interval = pull_interval.max((4 * inventory.pull_duration).min(MAX_PULL_INTERVAL));
+            let missing_count = u32::try_from(inventory.missing_keys.len()).unwrap_or(u32::MAX);
+            let interval = (4 * inventory.pull_duration).max(missing_count * PULL_INTERVAL_PER_KEY);
+            pull_interval = pull_interval.max(interval.min(MAX_PULL_INTERVAL));
         }
         let has_new_claim = inventory.get_usable_claims() != inventory.get_latest_claims();
         let digests = (inventory.compute_digest(0..BUCKET_COUNT), digest);
@@ -373,13 +380,14 @@ impl Reconciler {
         key_id: &KeyId,
         has_answered: impl Fn(NodeId) -> bool,
     ) -> bool {
-        let entry = context.keys.get_entry(key_id);
-        let floor = entry.and_then(KeyEntry::get_floor).map(|version| version.layout);
+        let entry = context.keys.get_entries().get(key_id);
+        let floor = entry.and_then(PackedEntry::get_floor).map(|version| version.layout);
         // The layout of a stored version can be omitted, or retired before its successor is known.
-        let versions = entry.into_iter().flat_map(|entry| &entry.versions);
+        let versions = entry.into_iter().flat_map(PackedEntry::list_versions);
         let held = versions
             .filter(|held| {
-                held.certificate.is_some() || context.cluster.get_layout(held.id.layout).is_none()
+                held.stage != Stage::Prepared
+                    || context.cluster.get_layout(held.id.layout).is_none()
             })
             .map(|held| held.record.holders);
         let layouts = context

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{self, Unbounded};
-use std::ops::RangeBounds;
+use std::ops::{RangeBounds, RangeInclusive};
 use std::sync::Arc;
 
 use crate::KeyId;
@@ -23,6 +23,18 @@ impl KeySet {
 
     pub(crate) fn contains(&self, key_id: &KeyId) -> bool {
         self.0.get(&key_id.0[0]).is_some_and(|keys| keys.binary_search(key_id).is_ok())
+    }
+
+    /// Returns the keys of each of `buckets`. Shared lists compare equal without a visit of their keys.
+    pub(crate) fn list_buckets(
+        &self,
+        buckets: RangeInclusive<u8>,
+    ) -> impl Iterator<Item = &Arc<Vec<KeyId>>> + use<'_> {
+        self.0.range(buckets).map(|(_, keys)| keys)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.0.values().map(|keys| keys.len()).sum()
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -19,6 +19,7 @@ mod key_lists;
 mod known_keys;
 mod listing;
 mod page;
+mod parts;
 mod pull;
 mod queue;
 mod ranges;
@@ -45,6 +46,7 @@ pub use completeness::{InventoryMarker, StoreHistory};
 pub(crate) use input::{RecoveryResult, RecoveryTimer, RecoveryWrite};
 pub(crate) use key_lists::KeySet;
 pub use page::{InventoryPage, InventoryRequest};
+pub use parts::{EqualParts, PartDigests};
 pub use release::Absence;
 pub(crate) use release::Release;
 pub use view::KeyView;
@@ -244,7 +246,7 @@ impl Reconciler {
                 inventory.has_complete_inventory = has_complete_inventory;
                 self.handle_summary(context, sender, digest, may_lack_keys)
             }
-            ReconcileMessage::Pull(request) => self.answer_pull(context, sender, &request),
+            ReconcileMessage::Pull(request) => self.answer_pull(context, sender, request),
             ReconcileMessage::Page(page) => self.handle_page(context, sender, page),
             ReconcileMessage::Query { key_id, round, known } => {
                 self.answer_query(context, sender, key_id, round, &known)
@@ -330,7 +332,7 @@ impl Reconciler {
 
     /// Returns this node's state for `key_id` (R6).
     pub(crate) fn get_key_state(&self, context: &Context, key_id: &KeyId) -> KeyState {
-        let entry = context.keys.get_entry(key_id);
+        let entry = context.keys.get_entries().get(key_id);
         match self.tasks.get(key_id) {
             Some(task) => task.state,
             // A forwarding record is no exception: a later layout can have moved the key back.
@@ -340,7 +342,9 @@ impl Reconciler {
                     false => KeyState::Pending,
                 }
             }
-            None if entry.is_some_and(|entry| entry.versions.is_empty()) => KeyState::Moved,
+            None if entry.is_some_and(|entry| entry.list_versions().next().is_none()) => {
+                KeyState::Moved
+            }
             None => KeyState::Recovered,
         }
     }

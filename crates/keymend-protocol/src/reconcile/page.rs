@@ -6,12 +6,13 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use serde::{Deserialize, Serialize};
 
 use super::inventory::BUCKET_COUNT;
+use super::parts::{EqualParts, PartDigests, compare_parts, divide_buckets, is_in_equal_part};
 use super::{KeySet, ReconcileMessage, Reconciler, RecoveryResult, VersionList};
 use crate::backlog::is_misplaced;
 use crate::cluster::Placement;
 use crate::entry_map::{EntryMap, Slot};
 use crate::key::{Stage, VersionId};
-use crate::{BootId, Context, KeyId, NodeId};
+use crate::{BootId, Context, KeyId, Limits, NodeId};
 
 /// Asks for a peer's keys from `start` up to `end_bucket`. The page can end earlier.
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub struct InventoryRequest {
     pub digests: Vec<u128>,
     /// The sum of its digests from that bucket up to `end_bucket`.
     pub remaining_digest: u128,
+    /// Its digests of the parts of some buckets that an earlier page has shown to differ.
+    pub part_digests: PartDigests,
     /// The most keys that the page should have (R11).
     pub max_key_count: usize,
 }
@@ -41,6 +44,8 @@ pub struct InventoryPage {
     pub next: Option<KeyId>,
     /// The buckets whose digests differ.
     pub differing_buckets: BTreeSet<u8>,
+    /// The parts of those buckets that do not differ, and whose keys are left out.
+    pub equal_parts: EqualParts,
     /// The committed versions that name both nodes as holders, in ascending order of key ID.
     pub keys: Vec<(KeyId, VersionList)>,
     /// As in [`ReconcileMessage::Summary`].
@@ -57,10 +62,13 @@ pub struct InventoryPage {
 
 /// The result of [`InventoryPage::compare_keys`].
 #[derive(Default)]
-pub(crate) struct MissingKeys {
-    pub(super) key_ids: KeySet,
+pub(crate) struct PageComparison {
+    /// The keys that the peer lacks.
+    pub(super) missing_keys: KeySet,
     /// Those whose holders differ in the newest layout.
     pub(super) misplaced_key_ids: Vec<KeyId>,
+    /// For the request of the next page.
+    pub(super) part_digests: PartDigests,
 }
 
 impl InventoryPage {
@@ -70,15 +78,39 @@ impl InventoryPage {
 
     /// Returns a snapshot for a job, or `None` if none of `entries` belongs in this page.
     pub(super) fn take_snapshot(&self, entries: &EntryMap) -> Option<EntryMap> {
-        self.list_slots(entries).next().map(|_| entries.take_snapshot(self.get_range()))
+        self.list_bucket_slots(entries).next().map(|_| entries.take_snapshot(self.start..))
     }
 
+    /// Returns the slots in this page's range that can differ.
     fn list_slots<'a>(&self, entries: &'a EntryMap) -> impl Iterator<Item = &'a Slot> {
+        let slots = self.list_bucket_slots(entries);
+        slots.filter(|slot| !is_in_equal_part(&self.equal_parts, &slot.key_id))
+    }
+
+    fn list_bucket_slots<'a>(&self, entries: &'a EntryMap) -> impl Iterator<Item = &'a Slot> {
         let slots = self.differing_buckets.iter().flat_map(|bucket| {
             let end = bucket.checked_add(1).map(get_bucket_start).map_or(Unbounded, Excluded);
             entries.list_slots((Included(self.start.max(get_bucket_start(*bucket))), end))
         });
         slots.take_while(|slot| self.next.is_none_or(|next| slot.key_id < next))
+    }
+
+    /// Leaves out the parts that have the `digests` of `peer`. The page then ends at the first
+    /// differing bucket beyond them, so that the next request can divide that too.
+    fn omit_equal_parts(
+        &mut self,
+        entries: &EntryMap,
+        peer: NodeId,
+        digests: &PartDigests,
+        limits: &Limits,
+    ) {
+        let buckets = self.differing_buckets.iter().copied();
+        self.equal_parts = compare_parts(entries, peer, buckets, digests, limits);
+        if let Some((last, _)) = self.equal_parts.last_key_value()
+            && let Some(bucket) = self.differing_buckets.range((Excluded(last), Unbounded)).next()
+        {
+            self.next = Some(get_bucket_start(*bucket));
+        }
     }
 
     /// Lists the `entries` that name `peer`, and ends the page where it reaches a limit.
@@ -97,9 +129,8 @@ impl InventoryPage {
             }
             if slot.may_have_holder(peer) {
                 let common =
-                    slot.entry.get_committed().filter(|held| held.record.holders.contains(&peer));
-                let versions: VersionList =
-                    common.map(|held| (held.id, held.get_stage())).collect();
+                    slot.entry.list_committed().filter(|held| held.record.holders.contains(&peer));
+                let versions: VersionList = common.map(|held| (held.id, held.stage)).collect();
                 keys.extend((!versions.is_empty()).then_some((slot.key_id, versions)));
             }
         }
@@ -112,14 +143,24 @@ impl InventoryPage {
         entries: &EntryMap,
         peer: NodeId,
         newest_layout: Option<&Placement>,
-    ) -> MissingKeys {
+        limits: &Limits,
+    ) -> PageComparison {
         let slots = self.list_missing_keys(entries, peer);
         let needs_move = |slot: &&&Slot| {
-            let settled = slot.entry.get_settled().zip(newest_layout);
-            settled.is_some_and(|(held, layout)| is_misplaced(&held.record, layout))
+            let settled = slot.entry.find_settled().zip(newest_layout);
+            settled.is_some_and(|(held, layout)| is_misplaced(held.record, layout))
         };
-        MissingKeys {
-            key_ids: KeySet::from_sorted(&Vec::from_iter(slots.iter().map(|slot| slot.key_id))),
+        // Where most keys differ, a page ends within one bucket, and further digests would be unused.
+        let part_digests = self.next.map(|next| {
+            let bucket_count = 2 * self.differing_buckets.range(..next.0[0]).count() + 1;
+            let buckets = self.differing_buckets.range(next.0[0]..).take(bucket_count);
+            divide_buckets(entries, peer, buckets.copied(), limits)
+        });
+        PageComparison {
+            part_digests: part_digests.unwrap_or_default(),
+            missing_keys: KeySet::from_sorted(&Vec::from_iter(
+                slots.iter().map(|slot| slot.key_id),
+            )),
             misplaced_key_ids: slots.iter().filter(needs_move).map(|slot| slot.key_id).collect(),
         }
     }
@@ -129,7 +170,7 @@ impl InventoryPage {
         let is_missing = |slot: &&Slot| {
             let index = self.keys.binary_search_by_key(&slot.key_id, |(listed, _)| *listed);
             let is_current = |&(version, stage): &(VersionId, Stage)| {
-                let own = slot.entry.get_settled().map(|own| own.id);
+                let own = slot.entry.find_settled().map(|own| own.id);
                 Some(version) == own || (Some(version) > own && stage == Stage::Settled)
             };
             !index.is_ok_and(|index| self.keys[index].1.iter().any(is_current))
@@ -146,9 +187,9 @@ impl Reconciler {
         &mut self,
         context: &mut Context,
         peer: NodeId,
-        request: &InventoryRequest,
+        request: InventoryRequest,
     ) {
-        let &InventoryRequest { pull_id, start, ref digests, remaining_digest, .. } = request;
+        let InventoryRequest { pull_id, start, ref digests, remaining_digest, .. } = request;
         let inventory = self.inventories.entry(peer).or_default();
         let (first, end) =
             (usize::from(start.0[0]), request.end_bucket.map_or(BUCKET_COUNT, usize::from));
@@ -170,6 +211,7 @@ impl Reconciler {
             start,
             next,
             differing_buckets,
+            equal_parts: EqualParts::new(),
             keys: Vec::new(),
             may_lack_keys: self.may_lack_keys(context),
             has_completed: self.claim_completion(context),
@@ -181,10 +223,10 @@ impl Reconciler {
             return context.send_message(peer, ReconcileMessage::Page(page));
         };
         let max_key_count = request.max_key_count.clamp(1, context.limits.inventory_page_keys);
-        let max_scanned_count = context.limits.inventory_scanned_keys;
-        let boot_id = context.links.get_boot_id(peer);
+        let (limits, boot_id) = (context.limits, context.links.get_boot_id(peer));
         context.start_peer_job(peer, move || {
-            page.fill_keys(&entries, peer, max_key_count, max_scanned_count);
+            page.omit_equal_parts(&entries, peer, &request.part_digests, &limits);
+            page.fill_keys(&entries, peer, max_key_count, limits.inventory_scanned_keys);
             RecoveryResult::FilledPage(peer, boot_id, page)
         });
     }
@@ -202,7 +244,7 @@ pub(super) fn send_page(
     }
 }
 
-fn get_bucket_start(bucket: u8) -> KeyId {
+pub(super) fn get_bucket_start(bucket: u8) -> KeyId {
     let mut key_id = KeyId::MIN;
     key_id.0[0] = bucket;
     key_id

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::inventory::{BUCKET_COUNT, PeerClaims};
-use super::page::MissingKeys;
+use super::page::PageComparison;
+use super::parts::PartDigests;
 use super::queue::Source;
 use super::view::MAX_VIEW_VERSIONS;
 use super::{
@@ -49,7 +50,7 @@ impl Reconciler {
                 claims: PeerClaims::ALL,
             };
             self.inventories.entry(peer).or_default().pull = Some(pull);
-            self.request_page(context, peer);
+            self.request_page(context, peer, None);
         }
     }
 
@@ -62,7 +63,7 @@ impl Reconciler {
                 .is_some_and(|other| other.is_synced && other.may_lack_keys);
         let timeout = if is_optional { RECOVERING_PEER_TIMEOUT } else { ANSWER_TIMEOUT };
         if self.find_awaited_pull(context, peer, timeout).is_none() {
-            self.request_page(context, peer);
+            self.request_page(context, peer, None);
         }
     }
 
@@ -84,7 +85,13 @@ impl Reconciler {
         }
     }
 
-    fn request_page(&mut self, context: &mut Context, peer: NodeId) {
+    /// `part_digests` is `None` unless the request directly follows a page.
+    fn request_page(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        part_digests: Option<PartDigests>,
+    ) {
         let end_bucket = self.join_range_pass(context, peer);
         if self.queue.count_tasks(Source::CellPeer(peer))
             >= context.limits.unconfirmed_keys_per_peer
@@ -115,12 +122,23 @@ impl Reconciler {
             .map(|bucket| inventory.get_bucket_digest(bucket))
             .collect();
         let remaining_digest = inventory.compute_digest(buckets);
+        // Such a page only has to show which of the large buckets differ.
+        let part_keys = context.limits.inventory_part_keys;
+        let is_survey =
+            part_digests.is_none() && inventory.version_count as usize > BUCKET_COUNT * part_keys;
+        let max_key_count = if is_survey { 1 } else { max_key_count };
+        let (mut part_digests, mut digest_count) = (part_digests.unwrap_or_default(), 0);
+        part_digests.retain(|_, parts| {
+            digest_count += parts.len();
+            digest_count - parts.len() < max_key_count * DIGESTS_PER_LISTING
+        });
         let request = InventoryRequest {
             pull_id,
             start,
             end_bucket,
             digests,
             remaining_digest,
+            part_digests,
             max_key_count,
         };
         context.send_message(peer, ReconcileMessage::Pull(request));
@@ -137,12 +155,14 @@ impl Reconciler {
         }
         pull.phase = PullPhase::Comparing;
         self.traffic.record_answer(context, (peer, stamp), &page, Duration::ZERO);
-        let newest_layout = context.cluster.get_newest_layout().cloned();
+        let (newest_layout, limits) =
+            (context.cluster.get_newest_layout().cloned(), context.limits);
         match page.take_snapshot(context.keys.get_entries()) {
-            None => self.accept_page(context, peer, page, MissingKeys::default()),
+            None => self.accept_page(context, peer, page, PageComparison::default()),
             Some(entries) => context.start_job(Priority::Background, move || {
-                let missing_keys = page.compare_keys(&entries, peer, newest_layout.as_deref());
-                RecoveryResult::ComparedPage(peer, page, missing_keys)
+                let comparison =
+                    page.compare_keys(&entries, peer, newest_layout.as_deref(), &limits);
+                RecoveryResult::ComparedPage(peer, page, comparison)
             }),
         }
     }
@@ -158,7 +178,7 @@ impl Reconciler {
         context: &mut Context,
         peer: NodeId,
         page: InventoryPage,
-        missing_keys: MissingKeys,
+        comparison: PageComparison,
     ) {
         let Some(&mut Pull { started_at, claims, .. }) = self.find_pull(peer, &page) else {
             return;
@@ -172,7 +192,7 @@ impl Reconciler {
             self.handle_listing(context, peer, key_id, versions, is_first_pull);
         }
         // L4: no peer lists a key to its former holder, which only sees the key disappear.
-        for key_id in missing_keys.misplaced_key_ids {
+        for key_id in comparison.misplaced_key_ids {
             if context.find_settled(&key_id).is_some_and(|held| context.needs_move(&held.record)) {
                 self.check_key_for(context, peer, key_id);
             }
@@ -181,7 +201,7 @@ impl Reconciler {
         inventory.may_lack_keys = may_lack_keys;
         inventory.update_completion(context, page.has_completed, page.layout_tag);
         inventory.has_complete_inventory = page.has_complete_inventory;
-        Arc::make_mut(&mut inventory.missing_keys).replace_range(range, missing_keys.key_ids);
+        Arc::make_mut(&mut inventory.missing_keys).replace_range(range, comparison.missing_keys);
         let claims = claims.combine_claims(inventory.get_latest_claims(), bool::min);
         if next.is_none() {
             inventory.record_comparison(claims);
@@ -201,7 +221,7 @@ impl Reconciler {
         }
         self.report_ranges(context, false);
         self.update_has_completed(context);
-        self.request_page(context, peer);
+        self.request_page(context, peer, Some(comparison.part_digests));
     }
 
     /// Returns whether a listing of `key_id` by `peer` is still on its way.

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::hint::black_box;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -25,6 +24,8 @@ use crate::{Action, Context, Instant, KeyId, NodeId};
 const SCANNED_KEYS_PER_REQUEST: usize = 256;
 /// A contribution within a range costs as much as scanning this many keys.
 const SCANNED_KEYS_PER_CONTRIBUTION: usize = 32;
+/// A helper's job reads this many entries ahead.
+const PREFETCH_COUNT: usize = 16;
 
 /// The keys whose IDs begin with a number from `first` to `last`, and whose holders match.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,26 +129,13 @@ impl RangeHelper {
     }
 
     fn create_items(&self, selected: &[(&Slot, Quorum)]) -> Vec<(RepairTarget, Contribution)> {
-        // Each key is 5 cold allocations. In loops this short, the processor overlaps their cache misses.
-        let versions: Vec<_> = selected
-            .iter()
-            .filter_map(|(slot, helpers)| Some((slot.entry.get_settled()?, *helpers)))
-            .collect();
-        for (HeldVersion { record, certificate, share, .. }, _) in &versions {
-            let signatures = certificate
-                .as_ref()
-                .map(|settled| settled.endorsements.each_ref().map(|signed| signed.signature.0[0]));
-            black_box((
-                record.key_id.0[0],
-                record.holders[0],
-                signatures,
-                share.expose_stored_secret().expose_bytes().as_ptr(),
-            ));
-        }
-        versions
-            .into_iter()
-            .filter_map(|(version, helpers)| self.create_item(version, helpers))
-            .collect()
+        let create_item = |(slot, helpers): &(&Slot, Quorum)| {
+            self.create_item(slot.entry.unpack_entry().get_settled()?, *helpers)
+        };
+        let chunks = selected.chunks(PREFETCH_COUNT);
+        let chunks =
+            chunks.inspect(|chunk| chunk.iter().for_each(|(slot, _)| slot.entry.prefetch_entry()));
+        chunks.flatten().filter_map(create_item).collect()
     }
 
     fn create_item(

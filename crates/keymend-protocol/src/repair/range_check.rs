@@ -8,7 +8,7 @@ use super::verify::{Answers, verify_shares};
 use crate::api::BlockReason;
 use crate::authorize::Verifiers;
 use crate::cluster::ClusterState;
-use crate::key::{HeldVersion, Stage};
+use crate::key::{KeyEntry, PackedEntry, Stage};
 use crate::{Context, KeyId, NodeId};
 
 /// What the jobs of all ranges share.
@@ -21,8 +21,8 @@ pub(crate) struct RangeChecker {
 /// The keys of a range that 3 helpers have answered for.
 #[derive(Default)]
 pub(crate) struct CheckedRange {
-    /// Settled versions, in ascending order of key ID.
-    pub(crate) versions: Vec<HeldVersion>,
+    /// Entries with one settled version, in strictly ascending order of key ID.
+    pub(crate) entries: Vec<(KeyId, PackedEntry)>,
     /// R5: the keys that failed a check, with their helpers.
     pub(crate) failures: Vec<(KeyId, [NodeId; THRESHOLD])>,
 }
@@ -56,10 +56,14 @@ impl RangeChecker {
             match version {
                 // R6: any other version needs the holders' views.
                 Some(version) if version.get_stage() != Stage::Settled => {}
-                Some(version) => checked.versions.push(version),
+                Some(version) => {
+                    let entry = KeyEntry { versions: vec![version], ..KeyEntry::default() };
+                    checked.entries.push((origin.0, entry.into()))
+                }
                 None => checked.failures.push(origin),
             }
         }
+        checked.entries.dedup_by_key(|(key_id, _)| *key_id);
         checked
     }
 }

@@ -240,6 +240,7 @@ impl Cluster {
                 Action::Close(link_id) => self.close_link(link_id),
                 Action::Send { link_id, frame } => self.send_frame(link_id, frame),
                 Action::PersistKey { write_id, key_id, entry } => {
+                    let entry = entry.map(|packed| packed.unpack_entry());
                     self.generations.record_entry(key_id, entry.as_deref());
                     process.writes.push(write_id, Write::Key(key_id, entry));
                 }

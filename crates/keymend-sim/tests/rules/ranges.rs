@@ -10,6 +10,7 @@ use std::time::Duration;
 use keymend_crypto::{Scheme, SecretScalar};
 use keymend_protocol::api::{KeyState, Operation};
 use keymend_protocol::message::Message;
+use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::repair::{RangeBody, RepairMessage};
 use keymend_protocol::{Alarm, AuditEvent, KeyId, Limits, NodeId};
 use keymend_sim::{
@@ -244,6 +245,87 @@ fn zone_is_rebuilt_by_ranges_although_needed_helpers_are_late_or_slow() {
         assert_eq!(list_all_shares(&rebuild.cluster), rebuild.shares);
         assert_eq!(rebuild.list_range_keys().len(), rebuild.shares.len());
     }
+}
+
+/// Replaces [`REQUESTER`], and returns when it has stored `key_count` keys.
+fn start_rebuild(rebuild: &mut Rebuild, key_count: usize) {
+    rebuild.cluster.replace_node(REQUESTER);
+    rebuild.cluster.wait_until("the pass has advanced", |cluster| {
+        cluster.get_disk(REQUESTER).entries.len() >= key_count
+    });
+    assert!(rebuild.cluster.get_disk(REQUESTER).entries.len() < rebuild.shares.len() / 2);
+}
+
+#[track_caller]
+fn assert_recovery_by_ranges(rebuild: &mut Rebuild, timeout: Duration) {
+    let is_complete = |cluster: &Cluster| get_recovery(cluster, REQUESTER).is_complete;
+    assert!(rebuild.cluster.run_until(timeout, is_complete));
+    assert_eq!(list_all_shares(&rebuild.cluster), rebuild.shares);
+    assert_eq!(rebuild.list_range_keys().len(), rebuild.shares.len());
+}
+
+/// With these limits, 1,000 keys need many round trips, and justify as long a wait as 500,000 do.
+fn create_large_rebuild(node_count: u32, key_count: usize) -> Rebuild {
+    let single_repair_time = Duration::from_millis(50);
+    let limits = Limits { range_keys: 16, open_ranges: 4, single_repair_time, ..Limits::default() };
+    let options = ClusterOptions { node_count, limits, ..ClusterOptions::default() };
+    Rebuild::from_options(options, key_count)
+}
+
+/// The first cut leaves too few helpers, and the second leaves most keys without a third one.
+#[test]
+fn large_pass_continues_after_long_cuts_of_a_zone() {
+    for zone in [[1, 4, 7], [2, 5, 8]].map(|zone| zone.map(NodeId)) {
+        let mut rebuild = create_large_rebuild(9, 1800);
+        start_rebuild(&mut rebuild, 100);
+        rebuild.cluster.partition_nodes(&zone);
+        rebuild.cluster.run_for(6 * SECOND);
+        rebuild.cluster.heal_partitions();
+        assert_recovery_by_ranges(&mut rebuild, 10 * SECOND);
+    }
+}
+
+/// The helper answers each request for its count, so it is asked again whenever it is no suspect.
+#[test]
+fn keys_of_a_helper_that_is_dismissed_repeatedly_stay_in_the_pass() {
+    let mut rebuild = create_large_rebuild(6, 1200);
+    for helper in rebuild.cluster.list_nodes() {
+        rebuild.cluster.set_link_delay(REQUESTER, helper, SECOND / 4);
+    }
+    let lost_count = Rc::new(RefCell::new(0));
+    let request_count = lost_count.clone();
+    drop_messages(&mut rebuild.cluster, move |_, recipient, message| {
+        let is_lost = recipient == HELPER
+            && matches!(message, Message::Repair(RepairMessage::RangeRequest(_)));
+        *request_count.borrow_mut() += usize::from(is_lost);
+        is_lost
+    });
+    start_rebuild(&mut rebuild, 1);
+    assert_recovery_by_ranges(&mut rebuild, 40 * SECOND);
+    assert!(*lost_count.borrow() > 4, "the helper was dismissed only once");
+}
+
+/// A bucket has about 12 keys here, and a part 1.
+#[test]
+fn pull_lists_only_the_differing_parts_of_large_buckets() {
+    let limits = Limits { inventory_part_keys: 2, ..Limits::default() };
+    let mut rebuild =
+        Rebuild::from_options(ClusterOptions { limits, ..ClusterOptions::default() }, 3072);
+    let mut lost_keys = rebuild.list_key_ids();
+    lost_keys.dedup_by_key(|key_id| key_id.0[0]);
+    let listed_counts = record_messages(&mut rebuild.cluster, |_, recipient, message| {
+        let Message::Reconcile(ReconcileMessage::Page(page)) = message else { return None };
+        (recipient == REQUESTER).then_some(page.keys.len())
+    });
+    let mut disk = rebuild.cluster.snapshot_disk(REQUESTER);
+    disk.entries.retain(|key_id, _| !lost_keys.contains(key_id));
+    rebuild.cluster.restore_disk(REQUESTER, &disk);
+    rebuild.cluster.run_for(2 * SECOND);
+    let recovery = get_recovery(&rebuild.cluster, REQUESTER);
+    assert_eq!((recovery.is_complete, recovery.repaired), (true, lost_keys.len()));
+    assert_eq!(list_all_shares(&rebuild.cluster), rebuild.shares);
+    let listed_count = listed_counts.borrow().iter().sum::<usize>() / 4;
+    assert!(listed_count < 3 * lost_keys.len(), "each peer has listed {listed_count} keys");
 }
 
 /// R9: a loaded node holds back each background frame for up to 30 ms, whatever the window is.

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use super::RecordKey;
 use super::extent::Extent;
 use super::parallel_scan::ParallelScan;
 use super::record::RecordHeader;
+use super::record_map::compare_keys;
 use super::scanner::{DamageCounter, ExtentContent, FIRST_RECORD_BLOCK};
 use super::slot_file::{IndexEntry, SlotFile};
+use super::{RecordKey, RecordMap};
 
 /// The current value of each key in ascending order, and the number of damaged records.
 pub(super) type LoadedRecords<V> = (Vec<(RecordKey, V)>, usize);
@@ -65,14 +66,8 @@ impl SlotFile {
     ) -> Vec<(RecordKey, V)> {
         // A relocated record keeps its sequence number. Of two such copies, the first is current.
         records.sort_unstable_by(|(left_key, left, _), (right_key, right, _)| {
-            let get_prefix = |key: &RecordKey| key.first_chunk().copied().map(u64::from_be_bytes);
-            get_prefix(left_key).cmp(&get_prefix(right_key)).then_with(|| {
-                (left_key, right.sequence, left.extent).cmp(&(
-                    right_key,
-                    left.sequence,
-                    right.extent,
-                ))
-            })
+            compare_keys(left_key, right_key)
+                .then_with(|| (right.sequence, left.extent).cmp(&(left.sequence, right.extent)))
         });
         let mut deletions = BTreeMap::new();
         for RecordHeader { key, sequence, .. } in self.tombstones.values() {
@@ -86,7 +81,7 @@ impl SlotFile {
             self.obsolete_extents.extend((!is_current).then_some(entry.extent));
             is_current
         });
-        self.index = records.iter().map(|(key, entry, _)| (*key, *entry)).collect();
+        self.index = RecordMap::from_sorted(records.iter().map(|(key, entry, _)| (*key, *entry)));
         self.current_extents = records.iter().map(|(_, entry, _)| entry.extent).collect();
         records.into_iter().map(|(key, _, value)| (key, value)).collect()
     }

@@ -8,7 +8,7 @@ use super::extent::{
 };
 use super::record::RecordHeader;
 use super::scanner::{FIRST_RECORD_BLOCK, is_device_error};
-use super::{RecordKey, WriteOperation};
+use super::{RecordMap, WriteOperation};
 use crate::cipher::Cipher;
 use crate::file::StorageFile;
 
@@ -30,8 +30,8 @@ pub(super) struct IndexEntry {
 pub(super) struct SlotFile {
     pub(super) file: Box<dyn StorageFile>,
     pub(super) cipher: Cipher,
-    /// The current record of each key. A B-tree never stalls a batch to rehash.
-    pub(super) index: BTreeMap<RecordKey, IndexEntry>,
+    /// The current record of each key.
+    pub(super) index: RecordMap<IndexEntry>,
     /// The extents in `index`.
     pub(super) current_extents: BTreeSet<Extent>,
     /// Extents that the next batch frees, after it has moved the records that share their pages.
@@ -70,7 +70,7 @@ impl SlotFile {
         Self {
             file,
             cipher,
-            index: BTreeMap::new(),
+            index: RecordMap::default(),
             current_extents: BTreeSet::new(),
             obsolete_extents: Vec::new(),
             free_space: FreeSpace::default(),
@@ -153,7 +153,7 @@ impl SlotFile {
         new_records: &mut Vec<(RecordHeader, Extent)>,
     ) -> io::Result<()> {
         let mut values: BTreeMap<_, _> = operations.iter().map(WriteOperation::get_entry).collect();
-        let may_have_value = |key| self.index.contains_key(key) || !self.quarantine.is_empty();
+        let may_have_value = |key| self.index.get(key).is_some() || !self.quarantine.is_empty();
         values.retain(|key, value| value.is_some() || may_have_value(*key));
         self.reserve_sequences(values.len() as u64)?;
         let neighbors = self.read_neighbors(values.keys().map(|key| **key))?;

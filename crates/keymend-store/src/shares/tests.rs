@@ -491,7 +491,7 @@ fn truncation_at_every_length_keeps_the_complete_records() {
     for length in 0..16 * BLOCK_SIZE {
         let bytes = file.lock_state().durable_bytes[..length].to_vec();
         let actual = open_store(&FaultyFile::from_bytes(bytes)).1;
-        for (key, entry) in &store.index {
+        for (key, entry) in store.index.iter() {
             let is_complete = get_block_offset(entry.extent.get_end_block()) <= length as u64;
             // A cut record survives if the removed bytes happened to be zeros.
             assert!(

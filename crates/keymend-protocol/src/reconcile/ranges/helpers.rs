@@ -64,6 +64,11 @@ impl Helpers {
         self.find_answer(peer) == Some(None)
     }
 
+    /// Returns whether the latest answer of `peer` was a count, even if it is overdue now.
+    pub(super) fn has_keys(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| peer.answer.flatten().is_some())
+    }
+
     /// Returns the peers that can help now.
     pub(super) fn list_ready(&self, context: &Context) -> impl Iterator<Item = NodeId> {
         let is_ready = |peer: &NodeId| {

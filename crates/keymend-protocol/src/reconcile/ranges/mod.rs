@@ -16,18 +16,21 @@ use std::time::Duration;
 
 use self::gaps::Gaps;
 use self::helpers::{Helpers, are_enough};
-use self::plan::Plan;
+use self::plan::{Plan, RangeAttempt};
 pub(super) use self::result::RangeReview;
 use super::{ANSWER_TIMEOUT, Reconciler};
 use crate::api::{WaitList, WaitReason};
 use crate::flow::RequestStamp;
-use crate::repair::{KeyRange, RangeBody, RangeChecker};
+use crate::repair::{RangeBody, RangeChecker};
 use crate::{Context, Instant, KeyId, NodeId};
 
 /// A store is incomplete if this many keys would be expected above its highest one.
 const MIN_MISSING_KEY_COUNT: u64 = 20;
 /// The pulls follow the pass in steps of at least this many buckets and this much time.
 const PULL_STEP: (u8, Duration) = (16, Duration::from_millis(100));
+/// P6: limits the wait for helpers that [`crate::Limits::single_repair_time`] permits, since
+/// the first few counts can be false.
+const MAX_HELPER_WAIT: Duration = Duration::from_secs(120);
 
 pub(super) struct RangePass {
     plan: Plan,
@@ -48,13 +51,15 @@ pub(super) struct RangePass {
 }
 
 struct OpenRange {
-    keys: KeyRange,
+    attempt: RangeAttempt,
     expected_count: usize,
     stamp: RequestStamp,
     /// When a majority of the peers had answered.
     answered_at: Option<Instant>,
     /// Empty once a job has the responses.
     awaited: BTreeSet<NodeId>,
+    /// The helpers that are no longer awaited, and have not answered.
+    dismissed: Vec<NodeId>,
     responses: Vec<(NodeId, RangeBody)>,
 }
 
@@ -113,8 +118,7 @@ impl Reconciler {
 
     /// R9: returns whether the pass has yet to request keys that lack a further holder.
     pub(super) fn has_urgent_ranges(&self) -> bool {
-        let mut spans = self.range_pass.iter().flat_map(|pass| pass.plan.list_spans());
-        spans.any(|keys| !keys.any_of.is_empty())
+        self.range_pass.as_ref().is_some_and(|pass| pass.plan.has_urgent_span())
     }
 
     pub(crate) fn handle_key_count(
@@ -125,7 +129,9 @@ impl Reconciler {
     ) {
         if let Some(pass) = &mut self.range_pass {
             pass.helpers.record_count(peer, count, context.get_now());
-            pass.gaps.take_gaps(|holder| pass.helpers.has_declined(holder));
+            if pass.helpers.has_declined(peer) {
+                pass.gaps.remove_holder(peer);
+            }
             self.advance_range_pass(context);
         }
     }
@@ -133,16 +139,18 @@ impl Reconciler {
     /// Plans the gaps of the `ready` holders. Those of a suspect wait until no other key does.
     fn plan_gaps(&mut self, context: &Context, ready: &[NodeId]) {
         let Some(pass) = &mut self.range_pass else { return };
-        let is_idle = pass.plan.list_spans().next().is_none();
-        let can_help = |holder| {
-            ready.contains(&holder)
-                && (is_idle || !self.repairs.is_suspect(holder, context.get_now()))
-        };
-        for mut keys in pass.gaps.take_gaps(can_help) {
+        let is_trusted =
+            |holder| ready.contains(&holder) && !self.repairs.is_suspect(holder, context.get_now());
+        let mut ranges = pass.gaps.take_ranges(context, is_trusted);
+        if ranges.is_empty() && pass.plan.list_spans().next().is_none() {
+            ranges = pass.gaps.take_ranges(context, |holder| ready.contains(&holder));
+        }
+        for mut range in ranges.into_iter().rev() {
             // The pulls have already opened tasks for the keys below that bucket.
+            let keys = &mut range.keys;
             keys.first = keys.first.max(u32::from_be_bytes([pass.finished_bucket, 0, 0, 0]));
             if keys.first <= keys.last {
-                pass.plan.prepend_span(keys);
+                pass.plan.prepend_span(range);
             }
         }
     }
@@ -153,8 +161,13 @@ impl Reconciler {
         let Some(joined_at) = pass.helpers.joined_at else { return };
         let (now, ready) = (context.get_now(), Vec::from_iter(pass.helpers.list_ready(context)));
         let has_helpers = are_enough(context, ready.len());
+        let missing_count =
+            pass.helpers.estimate_key_count(context).saturating_sub(context.keys.count_held());
+        let fallback_time =
+            context.limits.single_repair_time * u32::try_from(missing_count).unwrap_or(u32::MAX);
+        let fallback_time = fallback_time.min(MAX_HELPER_WAIT);
         let can_gain_helpers = !pass.helpers.have_all_answered(context)
-            && now - joined_at.max(pass.progressed_at) < ANSWER_TIMEOUT;
+            && now - joined_at.max(pass.progressed_at) < ANSWER_TIMEOUT.max(fallback_time);
         if has_helpers && !pass.helpers.are_joining(context) {
             self.plan_gaps(context, &ready);
             while self.request_range(context, &ready).is_some() {}
@@ -163,9 +176,9 @@ impl Reconciler {
         let planned = pass
             .plan
             .list_spans()
-            .chain(pass.gaps.list_awaited(context))
+            .chain(pass.gaps.list_awaited(context, fallback_time))
             .filter(|_| has_helpers || can_gain_helpers);
-        let unfinished = planned.chain(pass.open.values().map(|range| &range.keys));
+        let unfinished = planned.chain(pass.open.values().map(|range| &range.attempt.keys));
         match unfinished.map(|keys| keys.first.to_be_bytes()[0]).min() {
             None => self.range_pass = None,
             Some(bucket)

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::OpenRange;
 use super::helpers::are_enough;
+use super::plan::RangeAttempt;
+use super::{OpenRange, RangePass};
 use crate::reconcile::Reconciler;
 use crate::reconcile::traffic::MIN_WINDOW_KEYS;
 use crate::repair::{
-    KeyRange, MAX_REPAIR_TIMEOUT, MIN_REPAIR_TIMEOUT, RangeRequest, RangeResponse, RepairMessage,
+    MAX_REPAIR_TIMEOUT, MIN_REPAIR_TIMEOUT, RangeRequest, RangeResponse, RepairMessage,
 };
 use crate::{Context, NodeId};
 
@@ -45,7 +46,7 @@ impl Reconciler {
         }
         let pass = self.range_pass.as_mut()?;
         let total_count = pass.helpers.estimate_key_count(context);
-        let (keys, expected_count) = pass.plan.take_range(
+        let (attempt, expected_count) = pass.plan.take_range(
             key_count,
             context.limits.inventory_scanned_keys,
             total_count,
@@ -54,21 +55,20 @@ impl Reconciler {
         if let Some(rate) = self.max_repair_rate {
             self.queue.rate_limiter.consume_units(expected_count - 1, rate);
         }
-        if keys.required.is_none() {
-            let absent: Vec<_> = (context.links.get_cell_peers().iter().copied())
-                .filter(|peer| !helpers.contains(peer))
-                .collect();
-            for holder in absent.iter().filter(|holder| !pass.helpers.has_declined(**holder)) {
-                pass.gaps.add_range(context, *holder, &keys, &absent);
-            }
+        let absent = context.links.get_cell_peers().iter().filter(|peer| !helpers.contains(peer));
+        if attempt.keys.required.is_none() {
+            let may_help = |holder| !pass.helpers.has_declined(holder);
+            pass.gaps.add_range(context, &attempt, absent.copied().collect(), may_help);
         }
+        let keys = attempt.keys.clone();
         self.round_count += 1;
         let range = OpenRange {
-            keys: keys.clone(),
+            attempt,
             expected_count,
             stamp: self.traffic.stamp_request(context),
             answered_at: None,
             awaited: helpers.iter().copied().collect(),
+            dismissed: Vec::new(),
             responses: Vec::new(),
         };
         pass.open.insert(self.round_count, range);
@@ -81,17 +81,18 @@ impl Reconciler {
 
     /// Orders the plan by the peers that can help now, and returns the helpers of its next range.
     fn select_range_helpers(&mut self, context: &Context, ready: &[NodeId]) -> Option<Vec<NodeId>> {
-        let plan = &mut self.range_pass.as_mut()?.plan;
+        let RangePass { plan, helpers, .. } = self.range_pass.as_mut()?;
         let is_trusted = |peer: &NodeId| !self.repairs.is_suspect(*peer, context.get_now());
-        let trusted: BTreeSet<_> = ready.iter().copied().filter(is_trusted).collect();
-        let absent: Vec<_> = context.links.get_cell_peers().difference(&trusted).copied().collect();
+        // A slow helper still holds its keys, so they are in no more danger than the others.
+        let peers = context.links.get_cell_peers();
+        let is_live = |peer: &NodeId| helpers.has_keys(*peer) && context.is_responsive(*peer);
+        let live: BTreeSet<_> = peers.iter().copied().filter(is_live).collect();
+        let absent: Vec<_> = peers.difference(&live).copied().collect();
         let mut layouts = context.cluster.get_active_layouts();
-        if !absent.is_empty()
-            && layouts.any(|placement| placement.can_place_together(context.id, &trusted))
-        {
-            plan.prioritize_holders(absent);
-        }
-        let required = plan.list_spans().next()?.required;
+        let has_full_sets = !absent.is_empty()
+            && layouts.any(|placement| placement.can_place_together(context.id, &live));
+        plan.prioritize_holders(absent, has_full_sets);
+        let required = plan.find_next_span()?.required;
         let helpers: Vec<_> = ready
             .iter()
             .copied()
@@ -122,7 +123,7 @@ impl Reconciler {
             pass.is_stalled = false;
         }
         if range.awaited.is_empty() {
-            pass.start_check(context, response.range_id);
+            pass.close_range(context, response.range_id);
             self.advance_range_pass(context);
         }
     }
@@ -154,8 +155,11 @@ impl Reconciler {
                 .answered_at
                 .map_or(stalled_at, |time| time + MIN_REPAIR_TIMEOUT.max(majority_delay));
             let is_overdue = |helper: &&NodeId| {
-                let deadline =
-                    if range.keys.required == Some(**helper) { stalled_at } else { late_at };
+                let deadline = if range.attempt.keys.required == Some(**helper) {
+                    stalled_at
+                } else {
+                    late_at
+                };
                 context.get_now() > deadline || linked.binary_search(helper).is_err()
             };
             overdue.extend(range.awaited.iter().filter(is_overdue));
@@ -187,23 +191,18 @@ impl Reconciler {
         for (range_id, range) in pass.open.iter_mut().rev() {
             if range.awaited.remove(&helper) {
                 range_ids.push(*range_id);
-                if range.keys.required.is_some() {
-                    continue;
-                }
-                pass.gaps.add_range(context, helper, &range.keys, &range.keys.any_of);
-                // P6: a retry must narrow the range, or the pass would not end and the pulls not start.
-                let any_of = &range.keys.any_of;
-                if any_of.is_empty() || (any_of.len() > 1 && any_of.contains(&helper)) {
-                    pass.plan.prepend_span(KeyRange { any_of: vec![helper], ..range.keys.clone() });
-                }
+                range.dismissed.push(helper);
             }
         }
         if !range_ids.is_empty() {
             pass.helpers.mark_overdue(context, helper);
-            pass.plan.remove_spans_requiring(helper);
+            let spans = pass.plan.take_spans_requiring(helper);
+            for retry in spans.iter().filter_map(RangeAttempt::create_retry) {
+                pass.gaps.reopen_range(context, retry);
+            }
             pass.progressed_at = context.get_now();
         }
         range_ids.retain(|range_id| pass.open[range_id].awaited.is_empty());
-        range_ids.into_iter().rev().for_each(|range_id| pass.start_check(context, range_id));
+        range_ids.into_iter().rev().for_each(|range_id| pass.close_range(context, range_id));
     }
 }

@@ -20,9 +20,22 @@ pub(crate) struct RangeReview {
 }
 
 impl RangePass {
-    /// Passes the responses of a range to a job.
-    pub(super) fn start_check(&mut self, context: &mut Context, range_id: u64) {
+    /// Passes the responses of a range to a job, and plans the keys of its dismissed helpers again.
+    pub(super) fn close_range(&mut self, context: &mut Context, range_id: u64) {
         let Some(range) = self.open.get_mut(&range_id) else { return };
+        if !range.dismissed.is_empty()
+            && let Some(mut retry) = range.attempt.create_retry()
+        {
+            match retry.keys.required {
+                Some(holder) if range.dismissed.contains(&holder) => {
+                    self.gaps.reopen_range(context, retry)
+                }
+                _ => {
+                    retry.keys.any_of = std::mem::take(&mut range.dismissed);
+                    self.plan.prepend_span(retry)
+                }
+            }
+        }
         let responses = std::mem::take(&mut range.responses);
         self.checker.take_if(|checker| !checker.is_current(context));
         let checker =
@@ -40,11 +53,11 @@ impl Reconciler {
         range_id: u64,
         checked: CheckedRange,
     ) {
-        let CheckedRange { mut versions, failures } = checked;
+        let CheckedRange { mut entries, failures } = checked;
         if let Some(pass) = &mut self.range_pass
             && let Some(range) = pass.open.get(&range_id)
         {
-            pass.plan.record_density(&range.keys, versions.len());
+            pass.plan.record_density(&range.attempt.keys, entries.len());
         }
         // R5: the key's own repair tries the other helper sets, and raises the alarm.
         for (key_id, helpers) in failures {
@@ -52,28 +65,21 @@ impl Reconciler {
             self.update_task(key_id, |task| task.failed_helpers = Some(helpers));
         }
         // R6: a task decides what to store of a key about which this node knows anything else.
-        versions.dedup_by_key(|version| version.record.key_id);
-        versions.retain(|version| {
-            let key_id = &version.record.key_id;
+        entries.retain(|(key_id, _)| {
             context.keys.get_latest(key_id).is_none()
                 && !self.has_task(key_id)
                 && !context.is_key_erased(key_id)
         });
-        let key_ids: Vec<_> = versions.iter().map(|version| version.record.key_id).collect();
+        let key_ids: Vec<_> = entries.iter().map(|(key_id, _)| *key_id).collect();
         // Writes finish in order, so the last one stands for the range.
-        let Some(last) = versions.pop() else {
+        let Some((last_key_id, last_entry)) = entries.pop() else {
             return self.handle_stored_range(context, range_id, key_ids);
         };
-        let last = (last, RecoveryWrite::Range(range_id, key_ids).into());
-        for (version, owner) in
-            versions.into_iter().map(|version| (version, WriteOwner::None)).chain([last])
-        {
-            context.write_entry(
-                version.record.key_id,
-                |entry| entry.insert_version(version),
-                owner,
-            );
+        for (key_id, entry) in entries {
+            context.write_new_entry(key_id, entry, WriteOwner::None);
         }
+        let owner = RecoveryWrite::Range(range_id, key_ids).into();
+        context.write_new_entry(last_key_id, last_entry, owner);
     }
 
     pub(in crate::reconcile) fn handle_stored_range(
@@ -82,7 +88,7 @@ impl Reconciler {
         range_id: u64,
         mut key_ids: Vec<KeyId>,
     ) {
-        key_ids.retain(|key_id| context.keys.get_entry(key_id).is_some());
+        key_ids.retain(|key_id| context.keys.get_entries().get(key_id).is_some());
         if !key_ids.is_empty() {
             context.record_event(AuditEvent::RepairedRange { key_ids: key_ids.clone() });
             self.unreported_ranges.push_back(key_ids);

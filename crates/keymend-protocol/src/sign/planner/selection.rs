@@ -98,7 +98,7 @@ impl Planner {
         is_untried_required: bool,
     ) -> Selection {
         let (now, history) = (context.get_now(), &coordination.history);
-        let Some(entry) = context.keys.get_entries().get(&coordination.key_id).cloned() else {
+        let Some(entry) = context.keys.get_shared_entry(&coordination.key_id).cloned() else {
             return Selection::Impossible;
         };
         // All holders had the settled version. A refusal suggests that a higher one is replacing it.
