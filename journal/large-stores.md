@@ -5,7 +5,7 @@
 The targets are a start within 5 s, a rebuild within 20 s on 4 cores beside a degraded helper, and 1.5 GB of memory. No run had rebuilt more than 100,000 shares.
 
 `keys.deal_offline` makes such a cluster: the harness deals 1.2 million certified keys into the files of 6 stopped nodes. That took 53 s on 24 busy cores.
-All figures below are single runs on Ice Lake with IFMA, with stores in tmpfs and a release build without LTO. **None was repeated or alternated.**
+The figures of the start are single runs on Ice Lake with IFMA, with stores in tmpfs and a release build without LTO. **None was repeated or alternated.**
 
 ## Start
 
@@ -19,7 +19,7 @@ A store of 1 GB, on 4 idle cores, from the process's start to `node started`:
 
 The two changes of the second row were not timed separately. The estimated bound is about 1 s: 4 µs per entry for unsealing, decoding and hashing, on 4 cores, or the time
 to read 1 GB. The rest is serial: a sort, three indexes, and the events of each entry in `Node::new`. Zeroing single bytes was 14% of the profile. That is replaced, and
-`Node::new` now reads entries ahead; neither was timed.
+`Node::new` reads entries ahead. In later single runs, that code took 2.7 s, and 2.1 s with packed entries that `Node::new` does not unpack.
 
 **Why the checks are deferred.** They cost about 25 µs per share, so 6 s on 4 cores. A random linear combination would still decompress 3 points per share. It was not built.
 
@@ -34,32 +34,81 @@ to read 1 GB. The rest is serial: a sort, three indexes, and the events of each 
 
 ## Rebuild
 
-One run before the changes below, without a load or a zone delay. The replacement had 4 cores, and its 5 helpers shared 4 others, which they saturated.
+### Roofline
 
-| | |
+| Resource, for a million shares | Bound |
 |---|---|
-| Whole command | 82 s. Nothing was reported for the first 50 s, and the last 750,000 shares took about 12 s |
-| The replacement's CPU seconds | 101 on 2 background threads, 36 on the event loop, 11 in the store |
-| Peak RSS of a helper; of the replacement | 1,503 MB; 1,517 MB |
+| Exact checks: 3 decompressions and a multiplication per share, 9.6 µs with IFMA | 2.4 s on 4 cores |
+| All other work of the replacement that no design avoids: 1.2 KB of TLS, hashes of the record and the certificate, sealing, two writes of 1 KB; about 6 µs | 1.5 s on 4 cores |
+| 1.2 GB on the network | 1 s at 10 Gbit/s, 10 s at 1 Gbit/s |
+| 2 GB of writes, since each page is first filled with free blocks | 2 s at 1 GB/s, 16 s at 125 MB/s |
+| 64 ranges of 512 keys per round trip of 30 ms | 1 s |
 
-The helpers' profile was led by recounts of their keys' holders, and by work per missing key on their event loops. Why the first 50 s were so slow is not established.
-By the earlier 22 to 28 µs per share, the bound on 4 cores is 6 to 7 s.
+A random linear combination would save only the multiplication, about half of the 9.6 µs, and R11 requires an exact check. It was not built.
 
-These changes follow from that profile and from reading. **Their gains are not measured.**
+### Without a load
+
+Six nodes in tmpfs on Ice Lake with IFMA, a release build without LTO, and no zone delay. The replacement had 4 cores and its helpers 18, which nothing else used.
+The method is `keymend local replace-node` on a directory that `keys.deal_offline` had filled. **Each row is one run.**
+
+| Variant | Seconds | Replacement's CPU seconds: jobs; event loop; store | One helper's | Peak RSS of the replacement; of a helper, MiB |
+|---|---|---|---|---|
+| 00e46ed1 | 10.6 | 18.2; 8.9; 6.0 | 7.7 | 1,496; 1,428 |
+| Packed entries, unpacked for each event; smaller leaves | 13.5 | 15.5; 13.0; 5.4 | 13.7 | 1,343; 1,178 |
+| Entries that stay packed, and all changes below but the order of spans | 6.9 | 17.1; 4.5; 3.6 | 5.0 | 1,175; 1,172 |
+
+An earlier run took 82 s, at a commit before b71591ed and with 5 helpers on 4 cores. The event loop was the limit of the first two rows, and the 4 cores are that of the last.
+The helpers' 13.7 s in the second row, and most of the 7.7, were recounts of their keys' holders. The third row's changes were not timed separately; the profiles attribute them:
+
+| Cost | Change | Samples before; after |
+|---|---|---|
+| The event loop read each entry's five allocations, which another core had written | Events carry the packed entry ([share-memory.md](share-memory.md)) | See the table |
+| Each page of a recovering peer made a helper count all its keys again | Counts by sixteenths of the key space, and fewer pulls of a peer that lacks many keys | Over 60% of a helper's jobs; their total fell from 6.2 to 3.3 s |
+| The storage thread zeroed each value byte by byte | One buffer per batch | 20% of that thread |
+| Ascending insertions left the B-trees of the store half empty | `RecordMap` | By calculation 90 MB |
+
+### A second fault
+
+The first run of `scenarios/large/million-shares.toml`, at b71591ed, had not finished its first rebuild after 26 s, and nodes reached 1.8 GB.
+The guess was that a cut of over 800 ms ends the pass. **By the code, that is wrong for the scenario's cuts of 1 s:** a pass ended only 3.8 s into a cut.
+That run was not repeated, so its cause is not established. Reading showed four ways in which a pass became slow. Each but the last has a test in the simulator:
 
 | Fault | Change |
 |---|---|
-| A helper looked up every key that a blank peer lacks, and copied their list, in one step of its event loop | A job does the lookups, and the list is split by bucket |
-| The replacement examined all confirmed ranges in one step, and doubled its list of repaired keys | Slices, and chunks of 4,096 keys |
-| A range occupied the window until its slowest helper had answered, so a helper above the delay target stopped the window's growth | Each helper occupies its own part. 64 ranges can be open, and none starts while 16 have all answers |
-| Background jobs had half of the cores | They have up to 8 threads |
+| A cut of 4 s ended the pass, and left up to a million keys to single repairs | The pass waits as long as single repairs would take for the keys that it lacks, which at most doubles the duration |
+| A slow helper split the plan, and became a helper of its own span again. Its next dismissal left up to 64 ranges to single repairs | Each range counts its retries, and one retry covers all its dismissed helpers. Only an absent peer splits the plan |
+| One missing key made each peer list its bucket of up to 3,300 keys, in 9 round trips. One in each bucket would take 80 s | A large bucket is compared in parts |
+| A gap grew from a holder's first absence to its last, and both holders of a pair fetched it | A gap belongs to adjacent ranges with one set of absent holders, and the first to return takes it |
 
-**`scenarios/large/million-shares.toml` fails with them.** One run on 24 shared cores was stopped during its checks, so these figures come from the nodes' logs:
+One more came from a run. A throttled helper joined 90 ms late, so its 80% of the keys went first. The pulls, and so all reports, waited for the other 20%:
+400,000 shares were stored after 5.5 s and reported after 9.2 to 9.5 s. Spans without an absent holder now advance together.
 
-- The restarted node served after about 4.4 s, and finished its recovery after about 13.5 s.
-- The rebuild in the flapping zone had not finished after 26 s. The later destructions therefore overlapped it, requests failed for lack of 3 shares, and no rebuild finished.
-- The three largest peak RSS values were 1.77 to 1.81 GB.
+The scenario now passes in two halves, which a time limit of the measurement required. Each half is one run, on 22 cores for the 6 nodes and the harness, with stores in tmpfs and no LTO:
 
-The untested guess: a cut of more than 800 ms ends the pass over ranges for good (`can_gain_helpers`), and leaves the remaining keys to single repairs. The earlier code was not run in this scenario.
+| Fault | Seconds | Late; maximum latency | Peak RSS of any node |
+|---|---|---|---|
+| The zone flaps | 15.0 | 0 of 31,530; 218 ms | 1,356 MB |
+| A helper has 10% of its CPU | 13.0 | the same run | |
+| A helper loses 5% of its packets | 11.6 | 0 of 31,530; 292 ms | 1,393 MB |
+| A helper's syncs stall | 14.6 | the same run | |
 
-Still open: each change of a holder's state recounts all keys, the inventories have 256 buckets, and the entries are not compact ([share-memory.md](share-memory.md)).
+These times end when the harness has read the last report. It reads at most about 90,000 per second, which adds up to 2 s.
+
+For many holder sets, `gray-failures/large-rebuilds.toml` ran once with 48 nodes of 100,000 shares on those 22 cores. The rebuilds took 4.2, 2.4, 1.9 and 2.1 s,
+none of 66,189 requests was late, and the peak RSS was 254 MB.
+
+### Parts of buckets
+
+| Option | Verdict |
+|---|---|
+| 65,536 stored buckets | Not built: 1 MB per peer, on every node, and a second level of requests to keep them off the network |
+| The responder sends finer digests instead of keys | Not built: a page would then cover no keys, which changes what `heard_until` means |
+| The requester sends digests of the buckets that the previous page has shown to differ | Chosen: jobs compute them, small stores never do, and a page means what it did |
+
+**Argument (R6, R8); read by a second model reviewer.** A part has the same sum over the same set as a bucket: the committed versions whose record names both nodes.
+So an equal part shows that the peer, at the page's snapshot, had exactly versions that the requester has durably held in this process.
+
+- That set depends on no layout and no process. The digests serve only the request that directly follows their page, and are dropped if the pull was replaced meanwhile.
+- A version that the requester drops during that job is like one dropped between a bucket's digest and its answer. Its sums change, so the next summary starts a pull.
+- A part without a well-formed digest is listed in full. A corrupt peer could already omit any key.
+- The pass only delays the pulls, and concludes nothing. A helper's list of a recovering peer's missing keys can be older than before, but only if it is long, and then it counts too few holders.

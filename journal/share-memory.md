@@ -36,11 +36,26 @@ share. A share is unpacked five times on its way: by 3 helpers, the requester's 
 profile shows no single large item: decoding, `malloc` and `free` each have a few percent. In the middle column, the event loop also freed the jobs'
 allocations, in their arenas.
 
-## Choice
+That attempt was reverted, because it saved 15 MB on a node of the largest cluster then planned, and cost both rebuild targets.
 
-The entries stay unpacked, and **the target is missed**. Packing saves about 0.3 KB per share, or 15 MB on a node of the largest planned cluster. It
-costs both rebuild targets, which matter more. It would pay on nodes with millions of shares. A fixed layout without serde would
-probably halve its cost; that was not built.
+## Choice: a plain struct for settled entries
+
+With a million shares per node and a limit of 1.5 GB, 1.4 KB per share left no room for a load. `PackedEntry` holds an entry with one settled version as one
+struct of the record, the certificate and the share: 848 bytes instead of 1,152. Every other entry stays as it was. There is no encoding, so scans borrow the record in place.
+
+One run each, with a million shares ([method](large-stores.md#without-a-load)):
+
+| | Six allocations | Packed, but unpacked for each event | Events carry the packed entry; `RecordMap` |
+|---|---|---|---|
+| RSS after a start, MiB | 1,341 | 1,083 | 1,081 |
+| After a rebuild | 1,496 | 1,343 | 1,175 |
+| The requester's event loop, µs per share | 8.9 | 13.0 | 4.5 |
+
+I expected an unpacking without serde to cost 0.3 µs, and so to be negligible. The middle column shows otherwise: the event loop freed the six allocations
+of another thread, and the sweep unpacked every key again. The gain came only when the keyring, the events, the sweep and the reports all read the packed form.
+
+Not built: the record repeats its key ID, public key, layout and seed (109 bytes), the incarnations of a certificate could be indexes (70), and the storage thread has
+two indexes with the same keys (48). A share takes 1.1 KB, so **the target of 1 KB is still missed**.
 
 ## Memory after long signing
 
