@@ -23,7 +23,23 @@ A finalization needs an answer from every node, without an override: it is never
 `tests/upgrade/next_release.py` edits the source into a later release. It sends a message that this release cannot decode, writes a file that this release cannot
 parse, and treats one record as new. A Cargo feature would have put that code into the product, and a runtime switch would not be a second build.
 
-Two runs of debug builds, with 8 nodes in 4 zones and 100 signatures/s: 6,541 and 7,578 signatures, none failed, the slowest in 135 and 174 ms. It has not run with 48 nodes.
+Two runs of debug builds, with 8 nodes in 4 zones and 100 signatures/s: 6,541 and 7,578 signatures, none failed, the slowest in 135 and 174 ms.
+
+## At the load of the brief
+
+48 nodes in 6 zones, 60,000 keys and 4,000 signatures/s, with one zone restarted at a time. Release builds without LTO ran on 22 cores with IFMA of a shared machine, with their directories in memory.
+Each row is one run, and no request failed or took over 300 ms.
+
+| Step | Signatures | Median, ms | Maximum, ms |
+|---|---|---|---|
+| Upgrade of 3 zones | 89,912 | 1.5 | 167 |
+| A rebuild on each release, while they are mixed | 54,465 | 1.5 | 28 |
+| Upgrade of the other 3 zones | 91,969 | 1.5 | 112 |
+| Rollback of 5 zones, where this run ended | 164,138 | 1.5 | 160 |
+| Another cluster, before any refresh | 25,379 | 1.6 | 102 |
+| Scheduled refresh at 100 keys/s, until a kill | 80,664 | 1.4 | 21 |
+| The remaining 58,000 keys at 1,000/s | 233,250 | 2.6 | 83 |
+| A pass without a due key | 62,026 | 1.6 | 23 |
 
 ## Limits
 
