@@ -9,3 +9,7 @@ One machine with 32 cores leaves three questions that only more machines can ans
 3. The peak rates exceed what one machine can run. What are they, with all nodes and with a zone cut off?
 
 The smallest cluster that answers them is the brief's: 48 machines with 2 cores, and one with 8 for the load.
+
+4. Both halves of `million-shares` pass with 6 nodes. One machine cannot hold 48 such nodes, each with the catalog of 10 million keys. Does a rebuild take at most 20 s there, without a late request?
+
+That needs 48 machines with 4 cores, and 4 with 8 for the creations and the load.
