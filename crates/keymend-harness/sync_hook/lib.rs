@@ -72,7 +72,7 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
 
 #[unsafe(no_mangle)]
 extern "C" fn fdatasync(descriptor: c_int) -> c_int {
-    wait_for_data_sync_delay();
+    thread::sleep(get_data_sync_delay());
     sync_inode(descriptor, *FDATASYNC)
 }
 
@@ -98,7 +98,7 @@ unsafe extern "C" fn pwrite64(
     if is_synchronous(descriptor) {
         // SAFETY: the caller passes `length` readable bytes.
         let bytes = unsafe { slice::from_raw_parts(bytes.cast(), length) };
-        prepare_synchronous_write(descriptor, bytes, offset.cast_unsigned());
+        prepare_synchronous_write(descriptor, bytes, offset.cast_unsigned(), Instant::now());
     } else if length > 0 && *IS_RECORDING {
         // SAFETY: the caller passes `length` readable bytes.
         enforce_write_limit(unsafe { slice::from_raw_parts(bytes.cast(), length) });
@@ -124,9 +124,10 @@ fn is_synchronous(descriptor: c_int) -> bool {
 }
 
 /// Delays a write with `O_DSYNC`, and then records it. The process learns of its end only afterwards.
-fn prepare_synchronous_write(descriptor: c_int, bytes: &[u8], offset: u64) {
-    wait_for_data_sync_delay();
-    wait_for_sync_delay();
+fn prepare_synchronous_write(descriptor: c_int, bytes: &[u8], offset: u64, started_at: Instant) {
+    let resumed_at = started_at + get_data_sync_delay();
+    thread::sleep(resumed_at - Instant::now());
+    wait_for_sync_delay(resumed_at);
     if *IS_RECORDING && let Ok(metadata) = fs::metadata(get_path(descriptor)) {
         let mut options = fs::File::options();
         let path = get_state_path().join(get_inode_name(&metadata));
@@ -138,9 +139,9 @@ fn prepare_synchronous_write(descriptor: c_int, bytes: &[u8], offset: u64) {
     }
 }
 
-fn wait_for_data_sync_delay() {
+fn get_data_sync_delay() -> Duration {
     let delay_ms = env::var(DELAY_VARIABLE).ok().and_then(|text| text.parse().ok());
-    thread::sleep(Duration::from_millis(delay_ms.unwrap_or(0)));
+    Duration::from_millis(delay_ms.unwrap_or(0))
 }
 
 /// Blocks a write of share records that follows the limit, if the harness has set one.
@@ -161,9 +162,9 @@ fn enforce_write_limit(bytes: &[u8]) {
     }
 }
 
-/// Sleeps for the delay in the harness's file, which can change meanwhile.
-fn wait_for_sync_delay() {
-    let (Some(path), started) = (env::var_os(DELAY_FILE_VARIABLE), Instant::now()) else { return };
+/// Sleeps until the delay in the harness's file, which can change meanwhile, has passed since `started`.
+fn wait_for_sync_delay(started: Instant) {
+    let Some(path) = env::var_os(DELAY_FILE_VARIABLE) else { return };
     let read_delay = || Some(Duration::from_micros(fs::read_to_string(&path).ok()?.parse().ok()?));
     while let Some(remaining) = read_delay().and_then(|delay| delay.checked_sub(started.elapsed()))
     {
@@ -177,7 +178,7 @@ fn get_state_path() -> PathBuf {
 
 /// Calls `sync`, and only then records the changes, so that a kill during the call loses them.
 fn sync_inode(descriptor: c_int, sync: extern "C" fn(c_int) -> c_int) -> c_int {
-    wait_for_sync_delay();
+    wait_for_sync_delay(Instant::now());
     if !*IS_RECORDING {
         return sync(descriptor);
     }

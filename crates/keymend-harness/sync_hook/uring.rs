@@ -1,12 +1,14 @@
 //! Observes the writes that a process submits to `io_uring` with the C library's `syscall`.
 //!
-//! A thread passes each entry to the kernel after its delay. The process must use no `SQPOLL`.
+//! A thread passes each entry to the kernel after its delay, which runs from the entry's submission, as on a
+//! volume with a fixed latency. The process must use no `SQPOLL`.
 
 use std::collections::BTreeMap;
 use std::ffi::{c_int, c_long, c_void};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicPtr, Ordering};
 use std::sync::mpsc::{self, Sender};
+use std::time::Instant;
 use std::{mem, ptr, slice, thread};
 
 use super::{find_original, is_synchronous, lock_mutex, prepare_synchronous_write};
@@ -16,8 +18,8 @@ const IO_URING_ENTER: c_long = 426;
 const IORING_OP_WRITE: u8 = 23;
 const IORING_OFF_SQES: i64 = 0x1000_0000;
 
-/// By the descriptor of each instance, takes one message per submitted entry.
-static SUBMISSIONS: Mutex<BTreeMap<c_long, Sender<()>>> = Mutex::new(BTreeMap::new());
+/// By the descriptor of each instance, takes the submission time of each entry.
+static SUBMISSIONS: Mutex<BTreeMap<c_long, Sender<Instant>>> = Mutex::new(BTreeMap::new());
 
 /// The kernel's `io_uring_sqe`.
 #[repr(C)]
@@ -55,7 +57,7 @@ unsafe extern "C" fn syscall(
     if number == IO_URING_ENTER
         && let Some(sender) = lock_mutex(&SUBMISSIONS).get(&(a as c_int).into())
     {
-        (0..b as u32).for_each(|_| sender.send(()).expect("the thread never ends"));
+        (0..b as u32).for_each(|_| sender.send(Instant::now()).expect("the thread never ends"));
         return (b as u32).into();
     }
     // SAFETY: the caller satisfies the contract of the original function.
@@ -70,19 +72,19 @@ unsafe extern "C" fn syscall(
     result
 }
 
-fn submit_entries(descriptor: c_long, entry_count: usize, submissions: impl Iterator<Item = ()>) {
+fn submit_entries(descriptor: c_long, entry_count: usize, times: impl Iterator<Item = Instant>) {
     let length = entry_count * size_of::<Entry>();
     // SAFETY: this creates a new, read-only and shared mapping.
     let entries =
         unsafe { mmap(ptr::null_mut(), length, 1, 1, descriptor as c_int, IORING_OFF_SQES) };
     assert!(entries.addr() != usize::MAX, "cannot map the entries of io_uring");
-    for (index, ()) in submissions.enumerate() {
+    for (index, started_at) in times.enumerate() {
         // SAFETY: the process fills the entries in order, and keeps each until the kernel has read it.
         let entry = unsafe { entries.cast::<Entry>().add(index % entry_count).read_volatile() };
         if entry.opcode == IORING_OP_WRITE && is_synchronous(entry.descriptor) {
             // SAFETY: the process keeps the buffer until the completion.
             let bytes = unsafe { slice::from_raw_parts(entry.address, entry.length as usize) };
-            prepare_synchronous_write(entry.descriptor, bytes, entry.offset);
+            prepare_synchronous_write(entry.descriptor, bytes, entry.offset, started_at);
         }
         // SAFETY: this passes no pointer.
         unsafe { call_original(IO_URING_ENTER, [descriptor, 1, 0, 0, 0, 0]) };

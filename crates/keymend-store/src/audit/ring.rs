@@ -56,6 +56,9 @@ pub struct RingWrite {
     pub event_count: usize,
     /// Whether the log should be synced, which frees segments.
     pub needs_log_sync: bool,
+    /// Whether it is the first of its segment. It can then have the blocks of earlier and later writes,
+    /// so no other write may be in flight with it.
+    pub starts_segment: bool,
     buffer: Vec<u8>,
     /// `O_DIRECT` needs an aligned address.
     start: usize,
@@ -93,6 +96,12 @@ impl Ring {
         Ok((ring, RingFile { file, path }))
     }
 
+    /// Returns whether a record with all `events` would continue the current segment.
+    pub fn fits_segment<'a>(&self, events: impl Iterator<Item = &'a [u8]>) -> bool {
+        let length = HEADER_BYTES + events.map(|event| event.len() + 1).sum::<usize>();
+        self.segment_length + length <= SEGMENT_BYTES
+    }
+
     /// Encodes as many of the numbered `events` as a segment takes. Those up to `logged_number` are
     /// durable in the log. Fails if the ring is full, or the first event exceeds a segment.
     pub fn prepare_write<'a>(
@@ -113,7 +122,8 @@ impl Ring {
         }
         let record_length = length.next_multiple_of(BLOCK_BYTES);
         let (mut write_length, mut needs_log_sync) = (record_length, false);
-        if self.segment_length + record_length > SEGMENT_BYTES {
+        let starts_segment = self.segment_length + record_length > SEGMENT_BYTES;
+        if starts_segment {
             let is_free = |number: &u64| *number <= logged_number;
             let used_count = self.last_numbers.iter().filter(|number| !is_free(number)).count();
             needs_log_sync = used_count >= SYNC_SEGMENT_COUNT;
@@ -148,7 +158,16 @@ impl Ring {
         header[MAGIC.len()..].copy_from_slice(&Sha256::digest(content));
         buffer.resize(start + write_length, 0);
         let file = Arc::clone(&self.file);
-        Ok(RingWrite { file, offset, last_number, event_count, needs_log_sync, buffer, start })
+        Ok(RingWrite {
+            file,
+            offset,
+            last_number,
+            event_count,
+            needs_log_sync,
+            starts_segment,
+            buffer,
+            start,
+        })
     }
 }
 

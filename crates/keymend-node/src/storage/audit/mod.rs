@@ -78,6 +78,7 @@ pub(crate) struct AuditWriter {
     /// The bytes submitted since `woken_at`.
     batched_byte_count: usize,
     woken_at: Instant,
+    was_ring_usable: bool,
     /// The last warning about an overdue write, and about an overdue sync.
     bypass_warned_at: [Option<Instant>; 2],
     stall_policy: StallPolicy,
@@ -227,6 +228,7 @@ impl AuditWriter {
             batch_sender,
             batched_byte_count: 0,
             woken_at: Instant::now(),
+            was_ring_usable: false,
             bypass_warned_at: [None; 2],
             stall_policy: config.audit.on_stall.unwrap_or_default(),
             spill_queue: SpillQueue::new(location, Arc::clone(&health.written_batch_count)),
@@ -255,7 +257,11 @@ impl AuditWriter {
         self.ring.start_write(now, self.health.0.durable_release_count.load(Relaxed));
         let is_ring_slow =
             self.ring.get_write_start().is_some_and(|start| now >= start + SLOW_RING_DELAY);
-        let mut is_urgent = is_ring_slow || !self.ring.is_usable() || spill_timeout.is_zero();
+        let is_ring_usable = self.ring.is_usable();
+        // The thread may have taken the events of a failed write already, and must now sync them.
+        let has_ring_failed =
+            std::mem::replace(&mut self.was_ring_usable, is_ring_usable) && !is_ring_usable;
+        let mut is_urgent = is_ring_slow || !is_ring_usable || spill_timeout.is_zero();
         if !self.unsubmitted_lines.is_empty() {
             let batch = Arc::new(std::mem::take(&mut self.unsubmitted_lines));
             self.batched_byte_count += batch.iter().map(|line| line.bytes.len()).sum::<usize>();
@@ -269,7 +275,7 @@ impl AuditWriter {
             let result = self.batch_sender.send(batch);
             assert!(result.is_ok(), "the audit thread runs until the writer is dropped");
         }
-        if is_urgent && self.batched_byte_count > 0 {
+        if has_ring_failed || (is_urgent && self.batched_byte_count > 0) {
             (self.batched_byte_count, self.woken_at) = (0, now);
             self.spill_queue.advance_due_times(now);
             drop(self.sender.send(Input::BatchesSent));

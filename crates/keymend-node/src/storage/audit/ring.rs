@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -22,6 +23,9 @@ use super::ring_io::RingIo;
 const CREATION_INTERVAL: Duration = Duration::from_secs(5);
 /// At most this many events that nothing waits for share the block of the next awaited one.
 const MAX_UNAWAITED_COUNT: usize = 3;
+/// After a write of such a duration, an event does not wait for the writes in flight. On a faster volume
+/// that wait is short. A slower one is probably limited in IOPS, and needs the events to share writes.
+const OVERLAPPED_DURATIONS: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(8);
 
 /// What the event loop and the audit thread share. The numbers are those of awaited events.
 #[derive(Default)]
@@ -38,7 +42,7 @@ pub(super) struct RingState {
     needs_log_sync: AtomicBool,
 }
 
-/// The event loop's side. It has one write in flight, which the waiting events then share.
+/// The event loop's side. The events that wait for a write in flight share the next one.
 pub(super) struct RingWriter {
     state: Arc<RingState>,
     ring: Option<Ring>,
@@ -48,7 +52,11 @@ pub(super) struct RingWriter {
     recorded_number: u64,
     submitted_number: u64,
     durable_number: u64,
-    write_started_at: Option<Instant>,
+    /// The start of each write in flight, and whether it starts a segment.
+    writes: VecDeque<(Instant, bool)>,
+    /// Whether a write before those in flight has failed, so that their events have a gap before them.
+    has_gap: bool,
+    last_write_duration: Duration,
 }
 
 impl RingWriter {
@@ -61,7 +69,9 @@ impl RingWriter {
             recorded_number: 0,
             submitted_number: 0,
             durable_number: 0,
-            write_started_at: None,
+            writes: VecDeque::new(),
+            has_gap: false,
+            last_write_duration: Duration::ZERO,
         }
     }
 
@@ -78,12 +88,16 @@ impl RingWriter {
     pub fn start_write(&mut self, now: Instant, logged_number: u64) {
         while self.events.pop_front_if(|(number, _)| *number <= logged_number).is_some() {}
         self.submitted_number = self.submitted_number.max(logged_number);
-        if self.write_started_at.is_some() || !self.state.is_held.load(SeqCst) {
+        let is_blocked = !self.writes.is_empty() && !self.can_overlap_write();
+        if is_blocked || !self.state.is_held.load(SeqCst) {
             return;
         }
         self.ring = self.ring.take().or_else(|| self.state.offered.lock().take());
         if !self.state.is_usable.load(SeqCst) {
-            self.ring = None;
+            if !self.writes.is_empty() {
+                return;
+            }
+            (self.ring, self.has_gap) = (None, false);
             self.state.submitted_number.store(self.submitted_number, SeqCst);
             return self.state.is_held.store(false, SeqCst);
         }
@@ -95,24 +109,38 @@ impl RingWriter {
                 self.events.drain(..write.event_count);
                 self.submitted_number = write.last_number;
                 self.state.needs_log_sync.fetch_or(write.needs_log_sync, SeqCst);
-                self.io.submit_write(write)
+                let starts_segment = write.starts_segment;
+                self.io.submit_write(write).map(|()| starts_segment)
             });
             match result {
-                Ok(()) => self.write_started_at = Some(now),
+                Ok(starts_segment) => self.writes.push_back((now, starts_segment)),
                 Err(error) => self.abandon_ring(&error),
             }
         }
     }
 
+    fn can_overlap_write(&self) -> bool {
+        let events = self.events.iter().map(|(_, bytes)| &**bytes);
+        OVERLAPPED_DURATIONS.contains(&self.last_write_duration)
+            && self.writes.len() < self.io.get_queue_depth()
+            && self.writes.iter().all(|(_, starts_segment)| !starts_segment)
+            && self.ring.as_ref().is_some_and(|ring| ring.fits_segment(events))
+    }
+
     /// Returns the last event that a ring has made durable, together with all earlier ones.
     pub fn poll_durable_number(&mut self) -> u64 {
-        if self.write_started_at.is_some()
+        while let Some(&(started_at, _)) = self.writes.front()
             && let Some(result) = self.io.take_result()
         {
-            self.write_started_at = None;
+            self.writes.pop_front();
+            self.last_write_duration = started_at.elapsed();
             match result {
+                Ok(_) if self.has_gap => {}
                 Ok(number) => self.durable_number = number,
-                Err(error) => self.abandon_ring(&error),
+                Err(error) => {
+                    self.has_gap = true;
+                    self.abandon_ring(&error);
+                }
             }
         }
         self.durable_number
@@ -123,8 +151,9 @@ impl RingWriter {
         self.state.is_usable.store(false, SeqCst);
     }
 
+    /// Returns the start of the oldest write in flight.
     pub fn get_write_start(&self) -> Option<Instant> {
-        self.write_started_at
+        self.writes.front().map(|(started_at, _)| *started_at)
     }
 
     pub fn is_usable(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Runs the writes of the ring, one at a time, without blocking the event loop (S6).
+//! Runs the writes of the ring without blocking the event loop (S6).
 
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -8,7 +8,7 @@ use std::thread;
 use keymend_store::audit::RingWrite;
 
 #[cfg(target_os = "linux")]
-use super::uring::UringWriter;
+use super::uring::{QUEUE_DEPTH, UringWriter};
 use crate::NodeError;
 use crate::driver::{Event, EventSender};
 
@@ -44,7 +44,16 @@ impl RingIo {
         }
     }
 
-    /// After a success, [`Self::take_result`] must return a result before the next call.
+    /// Returns how many writes can be in flight.
+    pub fn get_queue_depth(&self) -> usize {
+        match self {
+            Self::Thread(..) => 1,
+            #[cfg(target_os = "linux")]
+            Self::Uring(_) => QUEUE_DEPTH,
+        }
+    }
+
+    /// Starts `write`. The caller observes [`Self::get_queue_depth`].
     pub fn submit_write(&mut self, write: RingWrite) -> io::Result<()> {
         match self {
             Self::Thread(sender, _) => sender.send(write).map_err(io::Error::other),
@@ -53,7 +62,7 @@ impl RingIo {
         }
     }
 
-    /// Returns the `last_number` of the write, once that has ended.
+    /// Returns the `last_number` of the oldest write, once that has ended.
     pub fn take_result(&mut self) -> Option<io::Result<u64>> {
         match self {
             Self::Thread(_, receiver) => receiver.try_recv().ok(),

@@ -1,5 +1,6 @@
 //! Writes the ring with `io_uring`, which saves a thread's wake-ups. See `journal/audit-ring.md`.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::AsRawFd;
 
@@ -11,46 +12,73 @@ use tokio::task::AbortHandle;
 
 use crate::driver::{Event, EventSender};
 
+/// The most writes in flight.
+pub(super) const QUEUE_DEPTH: usize = 4;
+
 pub(super) struct UringWriter {
     /// Reports completions to the event loop. It starts with the first write, in that loop's runtime.
     watcher: Option<AbortHandle>,
     events: EventSender,
-    /// The kernel may read its bytes until it has posted the completion.
-    write: Option<RingWrite>,
+    /// The writes in the order of submission, with their results. The kernel may read the bytes of one
+    /// until it has posted that result.
+    writes: VecDeque<(RingWrite, Option<i32>)>,
+    /// The `user_data` of the first of `writes`.
+    first_id: u64,
+    /// After a failed submission, the queue has an entry that the caller does not expect.
+    has_failed: bool,
     queues: IoUring,
 }
 
 impl UringWriter {
     pub fn new(events: EventSender) -> io::Result<Self> {
-        let (queues, mut probe) = (IoUring::new(2)?, Probe::new());
+        let (queues, mut probe) = (IoUring::new(QUEUE_DEPTH as u32)?, Probe::new());
         queues.submitter().register_probe(&mut probe)?;
         if !probe.is_supported(opcode::Write::CODE) {
             return Err(io::ErrorKind::Unsupported.into());
         }
-        Ok(Self { watcher: None, events, write: None, queues })
+        Ok(Self {
+            watcher: None,
+            events,
+            writes: VecDeque::new(),
+            first_id: 0,
+            has_failed: false,
+            queues,
+        })
     }
 
     #[allow(unsafe_code, reason = "the kernel reads the buffer after the submission has returned")]
     pub fn submit_write(&mut self, write: RingWrite) -> io::Result<()> {
-        if self.write.is_some() {
+        if self.has_failed {
             return Err(io::Error::other("an earlier submission to io_uring failed"));
         }
         if self.watcher.is_none() {
             self.watcher = Some(self.watch_completions()?);
         }
-        let write = self.write.insert(write);
         let (file, bytes) = (types::Fd(write.file.as_raw_fd()), write.get_bytes());
         let entry = opcode::Write::new(file, bytes.as_ptr(), bytes.len() as u32);
         // S6: without `ASYNC`, the submission itself can wait for the file system's journal.
         let entry = entry.offset(write.offset).build().flags(squeue::Flags::ASYNC);
-        // SAFETY: `self.write` owns the buffer and the file. It is freed only after the completion.
+        let entry = entry.user_data(self.first_id + self.writes.len() as u64);
+        self.writes.push_back((write, None));
+        self.has_failed = true;
+        // SAFETY: `self.writes` owns the buffer and the file, and frees them only after the completion.
         unsafe { self.queues.submission().push(&entry) }.map_err(io::Error::other)?;
-        self.queues.submit().map(drop)
+        self.has_failed = self.queues.submit()? != 1;
+        match self.has_failed {
+            true => Err(io::Error::other("io_uring did not accept the write")),
+            false => Ok(()),
+        }
     }
 
+    /// Returns the results in the order of submission, whatever the order of completion.
     pub fn take_result(&mut self) -> Option<io::Result<u64>> {
-        let result = self.queues.completion().next()?.result();
-        let write = self.write.take().expect("each completion has a write");
+        for completion in self.queues.completion() {
+            let index = (completion.user_data() - self.first_id) as usize;
+            self.writes[index].1 = Some(completion.result());
+        }
+        let result = self.writes.front()?.1?;
+        let (write, _) = self.writes.pop_front()?;
+        self.first_id += 1;
         Some(match usize::try_from(result) {
             Ok(length) if length == write.get_bytes().len() => Ok(write.last_number),
             Ok(_) => Err(io::ErrorKind::WriteZero.into()),
@@ -80,6 +108,6 @@ impl UringWriter {
 impl Drop for UringWriter {
     fn drop(&mut self) {
         self.watcher.iter().for_each(AbortHandle::abort);
-        std::mem::forget(self.write.take());
+        self.writes.drain(..).for_each(std::mem::forget);
     }
 }
