@@ -47,6 +47,7 @@ pub(super) struct RingWriter {
     state: Arc<RingState>,
     ring: Option<Ring>,
     io: RingIo,
+    queue_depth: usize,
     /// The unwritten events, each with the number of the last awaited event up to it.
     events: VecDeque<(u64, Arc<[u8]>)>,
     recorded_number: u64,
@@ -64,6 +65,7 @@ impl RingWriter {
         Self {
             state,
             ring: None,
+            queue_depth: io.get_queue_depth(),
             io,
             events: VecDeque::new(),
             recorded_number: 0,
@@ -122,7 +124,7 @@ impl RingWriter {
     fn can_overlap_write(&self) -> bool {
         let events = self.events.iter().map(|(_, bytes)| &**bytes);
         OVERLAPPED_DURATIONS.contains(&self.last_write_duration)
-            && self.writes.len() < self.io.get_queue_depth()
+            && self.writes.len() < self.queue_depth
             && self.writes.iter().all(|(_, starts_segment)| !starts_segment)
             && self.ring.as_ref().is_some_and(|ring| ring.fits_segment(events))
     }
@@ -245,5 +247,92 @@ impl RingOwner {
     pub fn remove_file(&mut self, directory: &Path) -> Result<(), StoreError> {
         self.state.is_usable.store(false, SeqCst);
         remove_ring(directory)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{self, Receiver, Sender};
+
+    use keymend_protocol::{AuditEvent, KeyId};
+    use keymend_store::audit::RingWrite;
+
+    use super::super::TimedEvent;
+    use super::*;
+
+    /// A writer whose writes end when the test says so.
+    struct Fixture {
+        writer: RingWriter,
+        writes: Receiver<RingWrite>,
+        results: Sender<io::Result<u64>>,
+        _directory: tempfile::TempDir,
+    }
+
+    impl Fixture {
+        /// Event 1, which starts the first segment, is durable.
+        fn new() -> Self {
+            let (directory, state) = (tempfile::tempdir().unwrap(), Arc::<RingState>::default());
+            let mut owner = RingOwner::new(Arc::clone(&state));
+            let (ring, file) = Ring::create(directory.path()).unwrap();
+            owner.stage = Stage::Created(ring, file);
+            owner.finish_sync();
+            let ((sender, writes), (results, receiver)) = (mpsc::channel(), mpsc::channel());
+            let mut writer = RingWriter::new(state, RingIo::Thread(sender, receiver));
+            writer.queue_depth = 4;
+            let mut fixture = Self { writer, writes, results, _directory: directory };
+            assert!(fixture.record_event(3).is_some_and(|write| write.starts_segment));
+            assert!(fixture.record_event(3).is_none(), "the zeros of a new segment are in flight");
+            assert_eq!(fixture.finish_write(Ok(1)), 1);
+            fixture
+        }
+
+        /// Returns the write that an event starts after a write of `duration_ms`.
+        fn record_event(&mut self, duration_ms: u64) -> Option<RingWrite> {
+            let event = AuditEvent::Erased { key_id: KeyId::MIN };
+            let line = Line::from_event(&TimedEvent { time_ms: 0, event });
+            self.writer.push_line(&Line { is_awaited: true, ..line });
+            self.writer.last_write_duration = Duration::from_millis(duration_ms);
+            self.writer.start_write(Instant::now(), 0);
+            self.writes.try_recv().ok()
+        }
+
+        fn finish_write(&mut self, result: io::Result<u64>) -> u64 {
+            self.results.send(result).unwrap();
+            self.writer.poll_durable_number()
+        }
+    }
+
+    #[test]
+    fn writes_overlap_only_on_a_volume_of_medium_latency() {
+        for (duration_ms, expected_count) in [(0, 1), (3, 4), (20, 1)] {
+            let mut fixture = Fixture::new();
+            let write_count = (0..10).filter_map(|_| fixture.record_event(duration_ms)).count();
+            assert_eq!(write_count, expected_count, "duration_ms {duration_ms}");
+        }
+    }
+
+    /// T4: a write that reuses a segment could otherwise be overwritten by an earlier one.
+    #[test]
+    fn first_write_of_a_segment_waits_for_all_earlier_ones() {
+        let mut fixture = Fixture::new();
+        let mut pending = fixture.record_event(3).unwrap();
+        while let Some(write) = fixture.record_event(3) {
+            assert!(!write.starts_segment);
+            fixture.finish_write(Ok(std::mem::replace(&mut pending, write).last_number));
+        }
+        fixture.finish_write(Ok(pending.last_number));
+        assert!(fixture.record_event(3).unwrap().starts_segment);
+    }
+
+    /// T4
+    #[test]
+    fn write_after_a_failed_one_makes_nothing_durable() {
+        let mut fixture = Fixture::new();
+        let [_, second] = [(); 2].map(|()| fixture.record_event(3).unwrap());
+        assert_eq!(fixture.finish_write(Err(io::ErrorKind::Other.into())), 1);
+        assert!(fixture.record_event(3).is_none() && fixture.writer.state.is_held.load(SeqCst));
+        assert_eq!(fixture.finish_write(Ok(second.last_number)), 1);
+        assert!(fixture.record_event(3).is_none() && !fixture.writer.state.is_held.load(SeqCst));
+        assert_eq!(fixture.writer.state.submitted_number.load(SeqCst), second.last_number);
     }
 }

@@ -63,7 +63,8 @@ impl UringWriter {
         self.has_failed = true;
         // SAFETY: `self.writes` owns the buffer and the file, and frees them only after the completion.
         unsafe { self.queues.submission().push(&entry) }.map_err(io::Error::other)?;
-        self.has_failed = self.queues.submit()? != 1;
+        // SAFETY: the call passes no pointer.
+        self.has_failed = unsafe { self.queues.submitter().enter::<()>(1, 0, 0, None) }? != 1;
         match self.has_failed {
             true => Err(io::Error::other("io_uring did not accept the write")),
             false => Ok(()),
@@ -109,5 +110,49 @@ impl Drop for UringWriter {
     fn drop(&mut self) {
         self.watcher.iter().for_each(AbortHandle::abort);
         self.writes.drain(..).for_each(std::mem::forget);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::io::Write;
+    use std::os::fd::OwnedFd;
+
+    use keymend_store::audit::Ring;
+
+    use super::*;
+
+    /// T4
+    #[tokio::test]
+    async fn finished_write_waits_for_an_earlier_one() {
+        let (events, mut completions) = EventSender::create_channel();
+        let Ok(mut writer) = UringWriter::new(events) else {
+            return eprintln!("skipped: this system has no io_uring");
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let (mut ring, _) = Ring::create(directory.path()).unwrap();
+        let [mut first, second] =
+            [1, 2].map(|number| ring.prepare_write([(number, &b"{}"[..])].into_iter(), 0).unwrap());
+        // The first write blocks on a full socket, and fails once its peer is closed.
+        let (reader, mut socket) = std::os::unix::net::UnixStream::pair().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        while socket.write(&[0; 4096]).is_ok() {}
+        socket.set_nonblocking(false).unwrap();
+        first.file = File::from(OwnedFd::from(socket)).into();
+        [first, second].into_iter().for_each(|write| writer.submit_write(write).unwrap());
+        while writer.writes[1].1.is_none() {
+            completions.recv().await;
+            assert!(writer.take_result().is_none());
+        }
+        drop(reader);
+        let result = loop {
+            completions.recv().await;
+            if let Some(result) = writer.take_result() {
+                break result;
+            }
+        };
+        assert!(result.is_err());
+        assert_eq!(writer.take_result().unwrap().unwrap(), 2);
     }
 }
