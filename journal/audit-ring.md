@@ -21,9 +21,9 @@ and those whose ring another process has removed or overwritten since the log's 
 2. *Three signers have the request.* FROST and three-holder ECDSA exempt nobody. With five holders, the exemptions are bits of the sequence number, which the context covers. An honest holder
    releases its fragment only with 5 equal contexts, of which it has each on the sender's own link. So the 3 or more honest holders have the same bits, and ignore them if more than 2 are set. One of
    them is not exempt, and no signature exists without its fragment. The replay window ignores these bits, which only makes it refuse more.
-3. *A reported number covers all earlier ones.* One write is in flight, and records take the events in order. An event leaves the queue only in a write, or when the log has synced it. After a failed write,
+3. *A reported number covers all earlier ones.* Records take the events in order, and their results count in that order, up to the first failure. An event leaves the queue only in a write, or when the log has synced it. After a failed write,
    a full ring or a removed file, that ring takes no further write, and the next is created only when the log has synced everything that was submitted to it.
-4. *A durable record stays readable.* The directory entry is synced before the first write. A record takes blocks of its own, so a torn write harms no other. A segment is reused only when the log has synced its
+4. *A durable record stays readable.* The directory entry is synced before the first write. A record takes blocks of its own, so a torn write harms no other. The first write of a segment, which zeroes or reuses it, overlaps no other. A segment is reused only when the log has synced its
    last event. The reader drops a record only if an intact record says that the log has synced it.
 5. *A restart loses nothing.* The old ring is replaced only after its replay has been synced, and a stop removes it only after the final sync.
 
@@ -72,6 +72,21 @@ No request was late. The targets of half the CPU, 2.5 ms, and 7 ms with slow syn
 - *The first stall test showed that plain `io_uring` never blocks.* Its competing syncs had ended before the stall.
 - *The coordinator can tell each holder whether it must sync.* A corrupt one would tell all of them that they need not.
 
-## Not built
+## Several writes in flight
 
-Several writes in flight would save the wait for the running one, up to half of a slow disk's latency. They would cost IOPS where those are scarce.
+With syncs of 3 ms, the median was 8.2 to 8.5 ms on an idle machine; the 10 to 13 ms above came from a loaded one. No two syncs of a request are in series, but a node with 250 events per second has a write
+in flight most of the time. An event waited for the rest of that write and then for its own, and a signature waits for the slowest of 3 nodes.
+
+Up to 4 writes now overlap, while the last one took 1 to 8 ms. A faster volume has little to gain. A slower one is probably limited in IOPS, where each further write would only lengthen the queue.
+12 nodes signed 800/s on 8 Xeon cores, with 3 ms added to each sync, in 3 alternating runs with the same sync hook:
+
+| Writes in flight | Median, ms | p99, ms | CPU per signature, µs |
+|---|---|---|---|
+| 1 | 6.8; 6.9; 7.0 | 12.1; 17.0; 11.8 | 2,369; 2,267; 2,397 |
+| Up to 4 | 4.7; 5.0; 4.8 | 7.8; 11.0; 10.4 | 2,239; 2,331; 2,346 |
+
+**The gain depends on the device.** The harness's hook now delays each write from its own submission, like a network volume with a fixed latency. A device that serializes its flushes gains nothing, and gets more writes until
+they take 8 ms. That case was not measured. The thread that replaces `io_uring` still has one write in flight.
+
+The first version was 1 ms **worse**, and took 650 µs more CPU. `IoUring::submit` passes the number of all entries that the kernel has not read, which under the hook included the delayed ones. The writer took the
+unexpected count for a failure, and fell back to the log's own syncs.

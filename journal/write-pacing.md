@@ -52,3 +52,21 @@ The kernel has 250 ticks per second.
 
 A longer time slice, so that a waking thread has the shorter one, changed nothing. The pools now use the last row, with 0.4 ms. With 600 signatures/s and 300 creations/s on the 12 nodes,
 the p99 was 16, 13 and 13 ms instead of 15, 26 and 18, and the maximum 26 to 27 ms instead of 28 to 55. The median and the CPU time were within the noise. A job of several milliseconds still keeps its core until a tick.
+
+## Quiet links, and the pause between wake-ups
+
+To imitate the separate machines, 48 nodes with 2 cores each signed 4,000/s on Zipf keys with an ECDSA key first. Each packet of a node was delayed by 1 ms, and a preloaded library made each `send` sleep for 120 µs,
+since packets cost that much there. The nodes shared an idle 32-core EPYC without IFMA. Each cell has 3 alternating runs of 6 s.
+
+| Variant | Median, ms | p99, ms | CPU, µs | Segments per signature |
+|---|---|---|---|---|
+| Every link of a busy node is paced | 15.6; 14.3; 14.8 | 42; 39; 43 | 2,892; 2,841; 2,880 | 16.4 to 16.8 |
+| Only links with a frame per interval | 13.8; 14.3; 13.8 | 40; 41; 39 | 2,833; 2,851; 2,820 | 16.1 to 17.3 |
+| That, and no pause between wake-ups | 12.5; 11.6; 12.7 | 36; 38; 40 | 3,032; 2,949; 2,953 | 16.5 to 16.9 |
+
+At this rate the holders of the hottest key are paced, and they take part in about 40% of all signatures. Their other links carry 25 frames per second. By calculation, an interval of 10 ms there delays a fifth of the
+frames and saves 3% of the packets; at one frame per interval it saves 27%. So a link below that rate is no longer paced.
+
+The pause cost 1.7 ms and saved 5% of the CPU time. It now begins at a busy share of 70%, above the range of the write interval, which keeps it for a saturated node. That range was not run by itself.
+
+**Pacing explains only 3 of these 15 ms.** We expected most of them. The rest was not divided further; it includes the 4 delays, up to 8 sends in series, and the harness's own forwarding of each packet.
