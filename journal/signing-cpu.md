@@ -87,3 +87,45 @@ Its maxima were 21, 17 and 59 ms; the cause of the last was not examined. These 
 | Peak resident size, with the shared code, MB | 60 | 81 to 82 |
 | The replacement is ready, s | 4.2 to 4.4 | 5.4 to 5.6 |
 | Creating 60,000 keys, s | 21.3 to 21.7 | 20.9 to 23.3 |
+
+## The three-holder regression
+
+The first profile of 48 nodes with the new planner showed **27 to 31% of the ECDSA requests on three holders**, with every node healthy, and 39 KB of peer traffic per signature instead of 7.6.
+The planner took a holder's `Point` as its answer to a proposal, but with 20 messages that point travels in the `Fragment`. Each proposal stayed unanswered, so its holder counted as silent once their link was quiet.
+The simulator missed it: its one key made all 4 holders silent at once, so the coordinator probed them and still used five. `request_after_an_idle_period_probes_no_holder` now fails without the fix.
+The median fell from 3.5 to 2.1 ms, and the CPU time from 2,721 to 2,538 µs (one run each, on 22 Xeon cores without LTO, with the libraries).
+
+## Profile with ADX
+
+48 nodes ran `brief` for 12 s with 12,000 keys on those cores, with `arithmetic = "adx"` and without LTO: 2,265 µs per signature. These are 20,900 call graphs, with the kernel's workers.
+
+| Part | Share | Could save, by estimate |
+|---|---|---|
+| Signing jobs and the first check of the client | 27% | IFMA saves half |
+| The protocol's handlers | 13% | 2% with flat maps of the peers, from 12 B-trees |
+| Peer sockets and `epoll_wait`, with the wake-ups | 12% | 2 to 4% with a star of 16 messages |
+| HTTP/2, routing and JSON | 7% | 3% with a leaner stack |
+| TLS, framing and encoding of peer messages | 8% | 3% with our own record layer |
+| The ring's writes: the loop, the `io_uring` thread, and the kernel's workers | 1.5%; 3.3%; 1.7% | Nothing, while 3 signers sync |
+| Encoding and writing the audit log | 4% | 1% |
+| Tokio and the rest of a turn | 8% | 2% |
+| VOLEs, setups, the catalog and the rebuild | 7% | |
+
+No function outside the curves and the kernel has more than 3%, and those are `memmove`, the B-tree search and `malloc`, each with dozens of callers below 0.4%. The same requests cost a third on saturated cores, so
+most of each row is the first touch of cold code and data after a wake-up. All the estimates together would just reach the target, each for 1 to 4% and new code of our own. **None was built.**
+
+Compiler settings, on an idle EPYC without IFMA, in 3 alternating runs of 48 nodes on uniform keys:
+
+| Build | CPU per signature, µs | Median, ms | Kept |
+|---|---|---|---|
+| Thin LTO | 2,333; 2,342; 2,262 | 2.73 to 2.76 | |
+| One codegen unit in the libraries | 2,207; 2,229; 2,308 | 2.60 to 2.67 | No: the ranges overlap, and `--profile production` has it |
+| `opt-level = "s"` outside the cryptography | 2,886; 2,846; 2,812 | 3.02 to 3.11 | No |
+
+We guessed that cold code would gain from being small. It lost 23%, so inlining matters more than size, and profile-guided optimization is the next thing to try once rustc no longer crashes on it.
+
+## The maxima
+
+In 4 runs on 22 cores, every request over 25 ms began 30 to 70 ms after the `replace`, on disk (maxima of 50 and 64 ms) and on tmpfs (25 and 39 ms). The others over 10 ms were mostly the first requests of the load.
+In those 60 ms, all 48 nodes verify the votes on the approval on their event loops, which is about 22% of the samples, then store it and connect to the replacement, while the harness uses up to 7 cores to submit it.
+One machine does all that at once. A node's own part is about 4 ms, which is what separate machines should see.
