@@ -59,3 +59,27 @@ An earlier import needs no manifest once the listed imported keys reach the sum 
 Refusing a destroyed public key under a new name was a wrong guess: a test corrects wrong names exactly that way. It is a warning, for approvers too.
 
 For a restore's layout, the plan was to ask the holders which layouts they have. Skipping gaps of up to 64 numbers needs no evidence, and new lifts of layouts are refused anyway.
+
+## Imports, backups and audit queries
+
+About 6,000 lines of these commands took clap's structures and printed. They are now the modules `import`, `backup` and `audit`. A job reports progress to an `Observer`, and returns
+its report together with a result, because a job that fails for some keys must still show the others. Their errors stay `anyhow` chains that can be downcast: most name a file or a row,
+and no caller branches on those. No separate job type is needed to resume, since each step derives what is left from the plan and the cluster.
+
+**Memory.** Every import kept each key of the cluster, about 400 bytes by calculation, and a restore each archived record. The inventory now keeps only the keys that share a name or a public key
+with the plan, or that a record names. Only the count of imported keys needs all of them, and it uses 8-byte tags: a collision lowers the count, which refuses an import.
+
+| Option for a large restore | Decision |
+|---|---|
+| One streamed plan | Not built. It needs new formats for the plan and the dealings, and a Merkle tree on disk |
+| Parts by public key | Rejected. Two archived keys with one name could be in different parts, and the order of the parts would then decide which keeps it |
+| Parts by seed | Chosen. Keys with one public key can be in different parts, as they already can be in different namespaces |
+
+One run with an archive of 40,000 Ed25519 keys, on 7 local nodes and 8 cores; peak resident size in MB:
+
+| Keys in the plan | `propose` | `open` | `deal` | `run` |
+|---|---|---|---|---|
+| 5,077 (`--part 1/8`) | 262 | 247 | 211 | 96 |
+| 34,923 | 271 | 262 | 230 | 272 |
+
+The 8 open segments dominate the first three. An archive of 10 million keys was not restored. By calculation, its `propose` needs 1.1 GB, which misses the target of 1 GB, and 100 approvals.
