@@ -29,13 +29,23 @@ pub async fn wait_until_converged(context: &RunContext, run: &mut RunRecord) -> 
         context.report_exited_nodes();
         let nodes = context.list_running_nodes();
         let is_every_node_running = nodes.len() == context.cluster.get_node_ids().len();
+        let is_idle = |status: &NodeStatus| {
+            is_node_idle(status, is_every_node_running, !run.events.layouts.is_empty())
+        };
+        // A report examines every key of its node, which would delay the moves.
+        let check_status = async |node| {
+            context.client.get_node_status(node).await.is_ok_and(|status| is_idle(&status))
+        };
+        let statuses = stream::iter(nodes.clone()).map(check_status).buffered(CONCURRENCY);
+        if !is_last && !statuses.all(std::future::ready).await {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            continue;
+        }
         let read_node = async |node| (node, read_report(context, node).await);
         let reports: Vec<_> =
             stream::iter(nodes).map(read_node).buffered(CONCURRENCY).collect().await;
-        let is_idle = |(status, _): &(NodeStatus, _)| {
-            is_node_idle(status, is_every_node_running, !run.events.layouts.is_empty())
-        };
-        if !is_last && !reports.iter().all(|(_, report)| report.as_ref().is_ok_and(is_idle)) {
+        let is_final = |(status, _): &(NodeStatus, _)| is_idle(status);
+        if !is_last && !reports.iter().all(|(_, report)| report.as_ref().is_ok_and(is_final)) {
             tokio::time::sleep(POLL_INTERVAL).await;
             continue;
         }
