@@ -13,7 +13,10 @@ use tokio_rustls::TlsConnector;
 
 /// Negotiates TLS 1.3 and HTTP/2.
 pub(crate) static CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(|| {
-    let provider = Arc::new(aws_lc_rs::default_provider());
+    let mut provider = aws_lc_rs::default_provider();
+    // The second key share is then part of the hybrid one, and costs nothing.
+    provider.kx_groups.sort_by_key(|group| group.name() == rustls::NamedGroup::secp384r1);
+    let provider = Arc::new(provider);
     let mut config = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider supports TLS 1.3")

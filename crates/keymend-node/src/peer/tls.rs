@@ -53,6 +53,8 @@ pub(super) fn create_configs(
     let mut provider = aws_lc_rs::default_provider();
     // The keys that these links protect have 128-bit security themselves.
     provider.cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    // The second key share is then part of the hybrid one, and costs nothing.
+    provider.kx_groups.sort_by_key(|group| group.name() == rustls::NamedGroup::secp384r1);
     let provider = Arc::new(provider);
     let verifier = Arc::new(PossessionVerifier(provider.signature_verification_algorithms));
     let certified_key = Arc::new(CertifiedKey::new(
