@@ -34,6 +34,8 @@ pub(crate) struct Cluster {
     pub(crate) resolver: Resolver,
     /// The uncommitted changes that downloads contribute.
     pub(crate) admission: Mutex<Admission>,
+    /// No dial that no request waits for starts earlier.
+    pub(crate) next_dial_at: Mutex<Option<Instant>>,
     view: RwLock<Arc<View>>,
     /// Serializes merges, so that readers of `view` never wait for signature checks.
     merge_lock: Mutex<()>,
@@ -90,6 +92,7 @@ impl Cluster {
             view: RwLock::new(View::new(state, cluster, environment.clone(), None)),
             environment,
             admission: Admission::All.into(),
+            next_dial_at: Mutex::default(),
             merge_lock: Mutex::default(),
             merged_tags: Mutex::default(),
             download_gate: DownloadGate::new(options.timeout / 3 * 2),

@@ -110,6 +110,8 @@ pub(crate) struct Prediction {
     pub(crate) in_flight_count: u32,
     pub(crate) is_warming_up: bool,
     pub(crate) is_penalized: bool,
+    /// Whether the node has ever answered this client.
+    pub(crate) has_answered: bool,
 }
 
 impl Prediction {
@@ -170,6 +172,7 @@ impl Health {
             in_flight_count: self.in_flight_count,
             is_warming_up: self.min_warm_up_end.is_some(),
             is_penalized: self.penalty_end > Some(now),
+            has_answered: self.last_answer.is_some(),
         }
     }
 

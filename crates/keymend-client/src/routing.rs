@@ -22,6 +22,9 @@ const PACKET_LOAD: Duration = Duration::from_millis(8);
 /// Routing ignores differences in response time below this.
 pub(crate) const RESPONSE_TIME_STEP: Duration = Duration::from_millis(10);
 
+/// The time between two dials that no request waits for.
+const BACKGROUND_DIAL_INTERVAL: Duration = Duration::from_millis(500);
+
 /// What limits the choice of a node.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Query<'a> {
@@ -52,6 +55,7 @@ impl Client {
     /// Returns the best responsive holder, from the newest layout if possible; otherwise any
     /// responsive node, which forwards; otherwise a holder that may have returned.
     pub(crate) fn select_route(&self, view: &View, query: Query, now: Instant) -> Option<Route> {
+        let unconnected = self.postpone_new_holders(view, query, now);
         let usual_duration = self.shared.pacing.lock().get_attempt_duration();
         let time = CallTime { age: query.age, latency_target: self.latency_target };
         let (mut unresponsive_holder, mut needs_holder) = (None, query.needs_holder);
@@ -75,7 +79,9 @@ impl Client {
             needs_holder |= has_warm_quorum;
             let plans = holders.filter(|(endpoint, prediction, _)| {
                 let is_useless = needs_holder && prediction.is_warming_up;
-                !is_useless && !query.tried.contains(&endpoint.node_id)
+                !is_useless
+                    && !query.tried.contains(&endpoint.node_id)
+                    && !unconnected.contains(&endpoint.node_id)
             });
             let plans = plans.map(|(endpoint, prediction, random)| {
                 let excess = prediction.response_time.saturating_sub(fastest);
@@ -112,6 +118,32 @@ impl Client {
         let may_forward = query.tried.len() < HOLDER_COUNT + 2;
         (may_forward.then(|| self.select_any_route(view, query.tried)).flatten())
             .or(unresponsive_holder)
+    }
+
+    /// Returns the holders to which this client has never connected, if keys are moving and another
+    /// holder can serve or forward the request. It then dials one at a time, so that the clients of a
+    /// growing cluster do not all wait for handshakes with all new nodes at once.
+    fn postpone_new_holders(&self, view: &View, query: Query, now: Instant) -> Vec<NodeId> {
+        let layouts = || view.state.get_active_layouts();
+        let Some(seed) = query.seed.filter(|_| layouts().nth(1).is_some()) else {
+            return Vec::new();
+        };
+        let (mut unconnected, mut has_alternative) = (Vec::new(), false);
+        for node_id in layouts().flat_map(|placement| placement.select_holders(seed)) {
+            let Some(endpoint) = view.endpoints.get(&node_id) else { continue };
+            let prediction = endpoint.predict_response(now);
+            unconnected.extend((!prediction.has_answered).then_some(node_id));
+            has_alternative |= prediction.has_answered
+                && prediction.reachability == Reachability::Responsive
+                && !query.tried.contains(&node_id);
+        }
+        unconnected.retain(|_| has_alternative);
+        let mut next_dial_at = self.shared.cluster.next_dial_at.lock();
+        if let Some(node_id) = unconnected.first().filter(|_| *next_dial_at <= Some(now)) {
+            *next_dial_at = Some(now + BACKGROUND_DIAL_INTERVAL);
+            view.endpoints[node_id].request_probe();
+        }
+        unconnected
     }
 
     /// Probes each holder of the key of `seed` that has not answered within `max_age`.

@@ -99,3 +99,25 @@ async fn redial_beside_a_busy_event_loop_fails_no_request() {
     let (result, is_connected) = tokio::join!(request, resume_node);
     assert_eq!((result.map(drop), is_connected), (Ok(()), false));
 }
+
+/// The clients of a growing cluster must not all dial all new nodes at once.
+#[tokio::test(start_paused = true)]
+async fn dials_the_new_holders_of_moving_keys_one_at_a_time() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client();
+    let (arguments, old_holders) = cluster.build_arguments(1, b"message");
+    let view = client.shared.cluster.get_view();
+    view.endpoints[&old_holders[0]].ensure_connected().await.unwrap();
+    let layout = build_layout_without(2, &old_holders[..1]);
+    client.merge_changes(&[approve_records(view.state.get_cluster_id(), vec![layout])]);
+    let count_connections = || view.endpoints.values().filter(|node| node.is_connected()).count();
+    for expected_count in 2..=6 {
+        for _ in 0..20 {
+            client.sign(arguments.clone()).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        assert_eq!(count_connections(), expected_count);
+    }
+    assert_eq!(cluster.get_log()[0].0, old_holders[0]);
+    assert_ne!(cluster.get_log().last().unwrap().0, old_holders[0]);
+}
