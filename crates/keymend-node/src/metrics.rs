@@ -40,6 +40,7 @@ pub(crate) struct Metrics {
     pub audit_archive_failures: Counter,
     pub warmed_up: Gauge,
     pub write_interval: Gauge<f64, std::sync::atomic::AtomicU64>,
+    pub background_share: Gauge<f64, std::sync::atomic::AtomicU64>,
     pub triple_seeds: Gauge,
     /// As of the latest status.
     pub signing_counters: Mutex<Vec<(keymend_protocol::Counter, u64)>>,
@@ -113,6 +114,7 @@ impl Metrics {
             audit_archive_failures: Counter::default(),
             warmed_up: Gauge::default(),
             write_interval: Gauge::default(),
+            background_share: Gauge::default(),
             triple_seeds: Gauge::default(),
             signing_counters: Mutex::default(),
             received_frames: Counter::default(),
@@ -180,6 +182,11 @@ impl Metrics {
             "write_interval_seconds",
             "The least time between two writes of signing frames to one link",
             self.write_interval.clone(),
+        );
+        registry.register(
+            "background_share",
+            "The part of the move rate that the wait for a core permits",
+            self.background_share.clone(),
         );
         let has_warmed_up = self.warmed_up.clone();
         registry.register(

@@ -80,6 +80,7 @@ pub(crate) struct Context {
     pub(crate) gossip: Gossip,
     pub(crate) keys: Keyring,
     pub(crate) catalog: CatalogRound,
+    pub(crate) throttle: crate::throttle::Throttle,
     pub(crate) verifiers: Verifiers,
 }
 
@@ -128,6 +129,7 @@ impl Context {
             gossip: Gossip::new(&cluster),
             keys: Keyring::default(),
             catalog: CatalogRound::default(),
+            throttle: Default::default(),
             verifiers: Verifiers::default(),
             clock_offset_ms: 0,
             events: VecDeque::new(),

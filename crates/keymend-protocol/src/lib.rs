@@ -47,6 +47,7 @@ pub mod settle;
 pub mod sign;
 mod signature_cache;
 mod sweep;
+mod throttle;
 mod time;
 pub mod transfer;
 

@@ -106,6 +106,8 @@ pub struct Limits {
     pub jobs_per_peer: usize,
     /// Bytes in one page of cluster state between nodes. A larger change has a page of its own.
     pub state_page_bytes: usize,
+    /// The heartbeats that a node sends per second within its cell. Each link gets one within 4 s.
+    pub heartbeats_per_tick: usize,
     /// Each link, and so each TLS session between nodes, is renewed within this time (S9).
     pub link_lifetime: Duration,
     /// Whether the transport resolves host names, whose records can be outdated (D3). The simulator's
@@ -165,6 +167,7 @@ impl Default for Limits {
             queued_messages_per_peer: 1024,
             jobs_per_peer: 2048,
             state_page_bytes: 256 * 1024,
+            heartbeats_per_tick: 12,
             link_lifetime: Duration::from_secs(3600),
             resolves_host_names: false,
             ecdsa_setup_lifetime: Duration::from_secs(3590),

@@ -416,6 +416,12 @@ impl Node {
         self.context.audit_delay.record_sample(now, delay);
     }
 
+    /// R9: notes the event loop's mean wait for a core since the last call. Without such calls, no
+    /// background work is slowed.
+    pub fn record_core_wait(&mut self, core_wait: Duration) {
+        self.context.record_core_wait(core_wait);
+    }
+
     /// R8: passes on what earlier processes have stored. A driver calls this before any input.
     pub fn load_store_history(&mut self, history: crate::reconcile::StoreHistory) {
         self.reconciler.load_store_history(history);
@@ -653,6 +659,9 @@ impl Node {
     /// Passes `request` to the subsystem that serves it.
     fn serve_request(&mut self, requester: Requester, request: Request) {
         let Self { context, reconciler, routes, .. } = self;
+        if matches!(request.item.operation, crate::api::Operation::Sign(_)) {
+            context.record_signing();
+        }
         match route::select_handler(context, reconciler, &request) {
             Handler::Signing => self.signing.coordinate_signature(context, requester, request),
             Handler::Listing => self.listings.list_keys(context, requester, request),
@@ -709,6 +718,9 @@ impl Node {
     }
 
     fn handle_sign_message(&mut self, sender: NodeId, message: SignMessage) {
+        if message.find_proposed_attempt().is_some() {
+            self.context.record_signing();
+        }
         let is_recovered = matches!(message, SignMessage::Probe { .. })
             && self.reconciler.is_recovery_complete(&self.context);
         self.signing.handle_message(&mut self.context, sender, message, is_recovered);
@@ -844,6 +856,11 @@ impl Node {
     /// Returns whether at least 2 connected peers have not reported a complete recovery.
     pub fn has_concurrent_recoveries(&self) -> bool {
         self.context.has_concurrent_recoveries()
+    }
+
+    /// R9: returns the part of their full speed at which moves run at present.
+    pub fn get_background_share(&self) -> f64 {
+        self.context.get_background_share()
     }
 
     /// Returns the node's status. The cost does not depend on the number of keys.

@@ -6,6 +6,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use keymend_crypto::HOLDER_COUNT;
+use rand::RngExt;
+
 use crate::backlog::{MoveBacklog, is_misplaced};
 use crate::cluster::LayoutId;
 use crate::event::{Event, ResharingSource};
@@ -14,7 +17,7 @@ use crate::keyring::WriteOwner;
 use crate::lifecycle::Lifecycle;
 use crate::reconcile::Reconciler;
 use crate::schedule::{RateLimiter, Timer};
-use crate::{Context, Instant, KeyId, NodeId, health};
+use crate::{Context, Instant, KeyId, NodeId, health, link};
 
 const SLICE_INTERVAL: Duration = Duration::from_millis(5);
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
@@ -81,6 +84,14 @@ impl Sweep {
             let is_full = std::mem::take(&mut self.has_stale_record)
                 || active_layouts != self.active_layouts
                 || layout != self.finished.layout;
+            if layout != self.finished.layout && !context.has_spare_cores() {
+                // R9: the added nodes start first, and the holders begin at different times.
+                let rate = context.throttle_rate(context.cluster.get_move_rate().keys_per_second);
+                let unit_count = context.rng.random_range(HOLDER_COUNT..=3 * HOLDER_COUNT);
+                if rate > 0 && self.move_limiter.try_acquire(context.get_now(), rate).is_ok() {
+                    self.move_limiter.consume_units(unit_count, rate);
+                }
+            }
             self.active_layouts = active_layouts;
             self.pass = Some(Pass {
                 counts: SweepCounts { layout, awaiting_move: 0 },
@@ -147,7 +158,7 @@ impl Sweep {
             .for_each(|key_id| self.sweep_key(context, reconciler, &mut pass, *key_id));
         if let Some(&next) = key_ids.get(limit) {
             self.pass = Some(pass);
-            context.start_timer(SLICE_INTERVAL, SweepTimer::Slice(next));
+            context.start_timer(context.throttle_interval(SLICE_INTERVAL), SweepTimer::Slice(next));
             return;
         }
         self.backlog.mark_complete();
@@ -166,7 +177,9 @@ impl Sweep {
         key_id: KeyId,
     ) {
         let Some(packed) = context.keys.get_entries().get(&key_id) else { return };
-        self.backlog.update_key(key_id, packed);
+        if pass.is_full {
+            self.backlog.update_key(key_id, packed);
+        }
         if packed.find_settled().is_some_and(|settled| !context.needs_move(settled.record)) {
             return;
         }
@@ -175,19 +188,22 @@ impl Sweep {
             return self.drop_stale_forwarding_record(context, key_id, entry);
         };
         if context.needs_move(&settled.record) {
-            let verified_holders: BTreeSet<_> =
-                health::list_verified_holders(context, reconciler, settled).collect();
             pass.counts.awaiting_move += 1;
             // L4: the other holders in a retired layout may compare no inventories with this node.
             if !self.active_layouts.contains(&settled.id.layout) {
                 context.emit_event(Event::KeySuspected { sender: context.id, key_id });
             }
+            if !pass.is_queueing_moves {
+                return;
+            }
+            let verified_holders: BTreeSet<_> =
+                health::list_verified_holders(context, reconciler, settled).collect();
             let is_stalled = self.finished.layout == pass.counts.layout
                 && self.finished_at - self.progressed_at > MOVE_STALL_TIMEOUT;
             // The seed spreads the moves, and so their rate limit, evenly over the holders.
             let mover_offset = usize::from(key_id.get_seed().0[0]) % verified_holders.len().max(1);
             let is_mover = verified_holders.iter().nth(mover_offset) == Some(&context.id);
-            if pass.is_queueing_moves && (is_mover || is_stalled) {
+            if is_mover || is_stalled {
                 if self.move_queue.is_empty() {
                     context.start_timer(Duration::ZERO, SweepTimer::Moves);
                 }
@@ -213,7 +229,7 @@ impl Sweep {
             }
         }
         if !self.move_queue.is_empty() {
-            context.start_timer(SLICE_INTERVAL, SweepTimer::Moves);
+            context.start_timer(context.throttle_interval(SLICE_INTERVAL), SweepTimer::Moves);
         }
     }
 
@@ -236,7 +252,7 @@ impl Sweep {
             return true;
         }
         let newest_layout = context.cluster.get_newest_layout().map(|placement| placement.get_id());
-        let rate = context.cluster.get_move_rate().keys_per_second;
+        let rate = context.throttle_rate(context.cluster.get_move_rate().keys_per_second);
         let highest =
             entry.get_committed().next().filter(|highest| Some(highest.id.layout) != newest_layout);
         let Some((parent, highest)) = settled
@@ -249,6 +265,14 @@ impl Sweep {
         if *slot_count == 0 || self.move_limiter.try_acquire(context.time.monotonic, rate).is_err()
         {
             return false;
+        }
+        if let Some(newest) = context.cluster.get_newest_layout() {
+            // R9: the first moves to another cell cost mostly handshakes, on all their holders.
+            let recipients = newest.select_holders(key_id.get_seed());
+            let unlinked = recipients
+                .iter()
+                .filter(|id| **id != context.id && link::can_dial_on_demand(context, **id));
+            self.move_limiter.consume_units(unlinked.count(), rate);
         }
         let candidates = health::list_verified_holders(context, reconciler, settled).collect();
         *slot_count -= 1;
@@ -317,6 +341,6 @@ impl Context {
     /// Returns whether an active layout makes this node a holder of `key_id`.
     pub(crate) fn is_placed_here(&self, key_id: &KeyId) -> bool {
         let mut layouts = self.cluster.get_active_layouts();
-        layouts.any(|placement| placement.select_holders(key_id.get_seed()).contains(&self.id))
+        layouts.any(|placement| placement.is_holder(key_id.get_seed(), self.id))
     }
 }

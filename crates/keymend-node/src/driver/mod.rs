@@ -7,6 +7,7 @@
 mod background;
 mod clock;
 mod commands;
+mod core_wait;
 mod event;
 mod pacing;
 mod requests;
@@ -36,6 +37,7 @@ use tokio::sync::watch;
 
 use self::background::BackgroundInputs;
 pub(crate) use self::clock::Clock;
+use self::core_wait::CoreWaitMeter;
 pub(crate) use self::event::{Event, EventSender};
 use self::pacing::Pacer;
 pub(crate) use self::pacing::{pause_thread, record_wake_up};
@@ -124,6 +126,7 @@ impl Driver {
         let mut events = Vec::new();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let mut is_due = false;
+        let mut core_wait_meter = CoreWaitMeter::new(Instant::now());
         while !self.is_stopping {
             let has_expired = tokio::select! {
                 biased;
@@ -133,6 +136,9 @@ impl Driver {
                 () = ready(()), if is_due => false,
             };
             let (now, deadline) = self.run_turn(&mut events);
+            if let Some(core_wait) = core_wait_meter.take_sample(now) {
+                self.node.record_core_wait(core_wait);
+            }
             is_due = deadline <= now;
             // Arming a timer can cost a system call, so a later deadline waits for the earlier one.
             if !is_due && (has_expired || deadline < timer.deadline().into_std()) {
@@ -392,6 +398,7 @@ impl Driver {
     fn report_status(&mut self, now: Instant) {
         let write_interval = self.pacer.get_write_interval(Priority::Signing);
         self.services.metrics.write_interval.set(write_interval.as_secs_f64());
+        self.services.metrics.background_share.set(self.node.get_background_share());
         self.services.metrics.warmed_up.set((!self.node.is_warming_up()).into());
         let new_faults = self.status_log.log_faults(self.node.list_faults());
         // R10: the audit log can be on the store's volume, and a holder needs it to sign.

@@ -46,6 +46,8 @@ const MAX_UNWRITTEN_ROWS: usize = 1 << 16;
 const MAX_UNDETERMINED_KEYS: usize = 1 << 16;
 /// R9: the pause between the steps of an urgent pass.
 const URGENT_STEP_DELAY: Duration = Duration::from_millis(2);
+/// About the CPU time of one slice of a scan.
+const SLICE_DURATION: Duration = Duration::from_millis(4);
 /// Creations make the catalogs differ all the time, so any other pass is slow.
 const BACKGROUND_STEP_DELAY: Duration = Duration::from_secs(1);
 /// The pause between two passes.
@@ -213,6 +215,10 @@ impl Catalog {
                 report_rows(context, rows);
                 self.scan_start = next;
                 match next.is_some() || self.is_round_pass() {
+                    true if can_defer_work(context) => {
+                        let pause = context.throttle_interval(SLICE_DURATION) - SLICE_DURATION;
+                        self.schedule_advance(context, pause)
+                    }
                     true => self.schedule_advance(context, Duration::ZERO),
                     false => self.finish_pass(context),
                 }
@@ -272,6 +278,9 @@ impl Catalog {
 
     /// A peer can bring rows. Fewer than 3 new links cannot have lost all announcements of a row.
     pub(crate) fn handle_peer_connected(&mut self, context: &mut Context, peer: NodeId) {
+        if !context.links.get_cell_peers().contains(&peer) {
+            return;
+        }
         let now = context.get_now();
         self.connection_times.retain(|_, time| now - *time < PASS_INTERVAL);
         self.connection_times.insert(peer, now);
@@ -473,7 +482,8 @@ impl Catalog {
             || self.is_behind
             || self.has_missed_announcements;
         let delay = if is_urgent { URGENT_STEP_DELAY } else { BACKGROUND_STEP_DELAY };
-        self.schedule_advance(context, delay);
+        let is_deferred = can_defer_work(context) && !context.has_spare_cores();
+        self.schedule_advance(context, if is_deferred { BACKGROUND_STEP_DELAY } else { delay });
     }
 
     fn finish_pass(&mut self, context: &mut Context) {
@@ -506,6 +516,11 @@ impl Catalog {
         self.id_count += 1;
         (u128::from_le_bytes(context.boot_id.0) as u64).wrapping_add(self.id_count)
     }
+}
+
+/// R9: scans and passes yield to signing, unless conclusions wait for the round (K3).
+fn can_defer_work(context: &Context) -> bool {
+    context.catalog.is_finished
 }
 
 fn set_round_finished(context: &mut Context, is_finished: bool) {

@@ -58,7 +58,7 @@ impl Context {
     pub(crate) fn is_responsible_for_row(&self, row: &Row) -> bool {
         let (layout_id, seed) = (row.rank.0, row.key_id.get_seed());
         match self.cluster.get_active_layouts().find(|layout| layout.get_id() == layout_id) {
-            Some(layout) => layout.select_holders(seed).contains(&self.id),
+            Some(layout) => layout.is_holder(seed, self.id),
             // T6: nobody holds the versions of an omitted layout for certain.
             None => {
                 self.cluster.get_layout(layout_id).is_some() && self.is_placed_here(&row.key_id)

@@ -36,7 +36,7 @@ impl OwnKeys {
     /// Returns whether an active layout places `key_id` on this node.
     pub(super) fn is_placed_here(&self, key_id: &KeyId) -> bool {
         let seed = key_id.get_seed();
-        self.layouts.iter().any(|layout| layout.select_holders(seed).contains(&self.node_id))
+        self.layouts.iter().any(|layout| layout.is_holder(seed, self.node_id))
     }
 
     /// Returns false if this node certainly needs no share of the version of `row`.

@@ -11,6 +11,7 @@ use super::dial::{
 use super::erasure::ErasureAnswer;
 use super::gossip::{compare_cluster_state, deliver_when_merged};
 use super::input::LinkTimer;
+use super::liveness::{Liveness, MAX_PERIOD};
 use super::process::Challenge;
 use super::pull::answer_page_request;
 use super::verification::{ReceivedChanges, receive_changes};
@@ -47,7 +48,7 @@ pub(crate) fn handle_link_opened(context: &mut Context, link_id: LinkId, info: L
         seed: MaskSeed::from_bytes(*info.secret),
         dialed: info.dialed,
         opened_at: now,
-        last_received_at: now,
+        liveness: Liveness::new(now),
         format: info.format,
         renew_at: now + context.rng.random_range(lifetime / 2..=lifetime * 3 / 4),
         introduction: Some(introduction.into()),
@@ -86,13 +87,10 @@ pub(crate) fn receive_frame(
     Frame { state_tag, load, message }: Frame,
 ) -> Option<(NodeId, Message)> {
     let link = context.links.links.get_mut(&link_id)?;
-    link.last_received_at = context.time.monotonic;
+    let now = context.time.monotonic;
+    link.liveness.record_received_message(now, &message);
     if let Some(sender) = link.get_sender() {
-        context
-            .peer_health
-            .entry(sender)
-            .or_default()
-            .record_load(link.last_received_at, load.into());
+        context.peer_health.entry(sender).or_default().record_load(now, load.into());
     }
     match message {
         Message::Link(LinkMessage::Heartbeat(heartbeat)) => {
@@ -122,7 +120,7 @@ pub(super) fn maintain_links(context: &mut Context) {
         } else if let Some(node_id) = find_expired_session(context, link_id) {
             context.actions.push_back(Action::RestartSession { link_id, node_id });
             remove_link(context, link_id);
-        } else {
+        } else if advance_heartbeat_schedule(context, link_id) {
             send_heartbeat(context, link_id);
         }
     }
@@ -133,6 +131,14 @@ pub(super) fn maintain_links(context: &mut Context) {
     context.gossip.staging.expire_pages(&context.cluster, context.time.monotonic);
     context.emit_event(Event::Tick);
     context.start_timer(HEARTBEAT_INTERVAL, LinkTimer::Heartbeat);
+}
+
+/// Returns whether this tick must send a heartbeat on `link_id`.
+fn advance_heartbeat_schedule(context: &mut Context, link_id: LinkId) -> bool {
+    let link = context.links.links.get(&link_id);
+    let period = (link.filter(|link| link.is_authenticated))
+        .map_or(1, |link| context.select_heartbeat_period(&link.report.condition));
+    context.links.links.get_mut(&link_id).is_some_and(|link| link.liveness.advance_tick(period))
 }
 
 /// S9: returns the peer of a working link that this node has dialed, and that no new connection has
@@ -178,6 +184,7 @@ pub(super) fn send_heartbeat(context: &mut Context, link_id: LinkId) {
         condition: context.condition.clone(),
         erasure_tag: context.get_conclusive_tag(Conclusion::NoCancellation),
         operator_link: context.cluster.get_operator_link(),
+        period: link.liveness.period,
     };
     context.send_on_link(link_id, Message::Link(LinkMessage::Heartbeat(heartbeat)));
 }
@@ -203,7 +210,8 @@ fn handle_heartbeat(context: &mut Context, link_id: LinkId, heartbeat: &Heartbea
         });
     }
     link.introduction.take_if(|_| heartbeat.echo_us.is_some());
-    link.last_heartbeat = Some((heartbeat.sent_us, now));
+    let previous = link.last_heartbeat.replace((heartbeat.sent_us, now));
+    link.liveness.set_peer_period(heartbeat.period);
     link.sync.operator_link = Some(heartbeat.operator_link);
     link.sync.erasure_answer = ErasureAnswer::from_heartbeat(heartbeat);
     let has_changed = link.is_authenticated && link.report.condition != heartbeat.condition;
@@ -229,9 +237,13 @@ fn handle_heartbeat(context: &mut Context, link_id: LinkId, heartbeat: &Heartbea
         // Queues and pauses only lengthen a sample, so the estimate falls at once and rises slowly.
         // The peer chooses `echo_us`, and timeouts include the estimate, so it has a limit (P6).
         let sample = (now - Instant(echo_us)).min(super::UNRESPONSIVE_AFTER);
+        let elapsed = previous.map_or(Duration::ZERO, |(_, received_at)| now - received_at);
+        let step_count = (elapsed.div_duration_f32(HEARTBEAT_INTERVAL).round() as u32)
+            .clamp(1, heartbeat.period.clamp(1, MAX_PERIOD).into());
+        let raise_limit = |old: Duration, _| old + old / 4 + Duration::from_micros(200);
         peer.round_trip = Some(
             peer.round_trip
-                .map_or(sample, |old| sample.min(old + old / 4 + Duration::from_micros(200))),
+                .map_or(sample, |old| sample.min((0..step_count).fold(old, raise_limit))),
         );
     }
 }
@@ -350,7 +362,7 @@ fn has_link_expired(context: &Context, link_id: LinkId) -> bool {
     };
     let is_idle =
         context.links.peers.get(&sender).is_some_and(|peer| now - peer.last_used_at > IDLE_TIMEOUT);
-    now - link.last_received_at > LINK_TIMEOUT
+    now - link.liveness.last_received_at > LINK_TIMEOUT
         || (is_idle && link.dialed.is_some() && !context.links.is_permanent(sender))
 }
 

@@ -16,6 +16,9 @@ use crate::{Action, Context, Instant, NodeId};
 const MIN_DIAL_DELAY_MS: u64 = 25;
 /// With the transport's connect timeout, a healed partition is noticed within a second.
 const MAX_DIAL_DELAY_MS: u64 = 400;
+/// The first dials of added nodes are spread over this time per cell peer. Their handshakes then
+/// cause no burst, and few pairs dial from both ends.
+const JOIN_DELAY_MS: u64 = 50;
 /// After a failed dial, a node outside the cell counts as unreachable for this long.
 const ON_DEMAND_BACKOFF: Duration = Duration::from_millis(500);
 /// The links of a node that no layout contains yet.
@@ -123,17 +126,36 @@ pub(super) fn schedule_dial(context: &mut Context, node_id: NodeId) {
     if !needs_link(context, node_id) {
         return;
     }
+    let is_deferrable = is_dial_deferrable(context, node_id);
     let dialer = &mut context.links.peers.entry(node_id).or_default().dialer;
     if std::mem::replace(&mut dialer.is_active, true) {
         return;
     }
     let limit_ms = (MIN_DIAL_DELAY_MS << dialer.failure_count.min(8)).min(MAX_DIAL_DELAY_MS);
-    let delay_ms = if context.get_now() == context.started_at {
+    let delay_ms = if is_deferrable {
+        context.rng.random_range(0..=JOIN_DELAY_MS * context.links.cell_peers.len() as u64)
+    } else if context.get_now() == context.started_at {
         0
     } else {
         context.rng.random_range(limit_ms / 2..=limit_ms)
     };
     context.start_timer(Duration::from_millis(delay_ms), LinkTimer::Dial(node_id));
+}
+
+/// R9: returns whether this is the first dial between two nodes that a layout has added.
+/// Only moves need that link, unlike the links of a node that restarts or is replaced.
+fn is_dial_deferrable(context: &Context, node_id: NodeId) -> bool {
+    let is_added = |node_id: NodeId| {
+        let incarnation = context.cluster.get_current_incarnation(node_id);
+        let oldest_layout = context.cluster.get_active_layouts().last();
+        incarnation.is_some_and(|(incarnation, _)| incarnation.number == 1)
+            && oldest_layout.is_some_and(|placement| placement.find_cell(node_id).is_none())
+    };
+    let is_first = context.links.peers.get(&node_id).is_none_or(|peer| {
+        peer.dialer.failure_count == 0 && peer.newest_link_opened_at == Instant::default()
+    });
+    let is_blank = || context.keys.get_entries().range(..).next().is_none();
+    is_first && is_added(context.id) && is_added(node_id) && is_blank()
 }
 
 pub(super) fn start_scheduled_dial(context: &mut Context, node_id: NodeId) {
@@ -217,7 +239,7 @@ fn find_substitute(context: &Context, peer: NodeId) -> Option<NodeId> {
         .min_by_key(|node_id| (get_failure_time(node_id), *node_id < peer))
 }
 
-pub(super) fn can_dial_on_demand(context: &Context, node_id: NodeId) -> bool {
+pub(crate) fn can_dial_on_demand(context: &Context, node_id: NodeId) -> bool {
     let peer = context.links.peers.get(&node_id);
     let has_failed = peer
         .and_then(|peer| peer.dialer.last_failure_at)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{Heartbeat, dial, startup};
 use crate::{Context, Instant, KeyId, NodeId};
 
-/// Includes a heartbeat interval and a round trip.
+/// Includes the longest heartbeat period and a round trip.
 const MAX_ANSWER_AGE: Duration = Duration::from_secs(5);
 
 /// A peer's statement that its state had `tag`, and no omitted key status, at its time `unix_ms`.

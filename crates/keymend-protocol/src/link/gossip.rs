@@ -201,16 +201,22 @@ fn note_confirmations(context: &mut Context, accepted: &[SignedChange]) {
     }
 }
 
-/// Returns a few random links within the cell, and all other links.
+/// Returns a few random links within the cell, as many of those that moves and forwarded requests
+/// have opened to other cells, and all other links.
 fn select_gossip_links(context: &mut Context) -> Vec<LinkId> {
-    let is_in_cell = |link_id: &LinkId| {
-        let sender = context.links.links[link_id].get_sender();
-        sender.is_some_and(|peer| {
-            context.links.cell_peers.contains(&peer) && context.is_responsive(peer)
-        })
-    };
-    let (cell_links, mut links): (Vec<_>, Vec<_>) =
-        context.links.list_link_ids().into_iter().partition(is_in_cell);
+    let (mut cell_links, mut on_demand_links, mut links) = (Vec::new(), Vec::new(), Vec::new());
+    for (link_id, link) in &context.links.links {
+        match link.get_sender().filter(|peer| context.is_responsive(*peer)) {
+            Some(peer) if context.links.cell_peers.contains(&peer) => cell_links.push(*link_id),
+            Some(peer) if !context.links.is_permanent(peer) => on_demand_links.push(*link_id),
+            _ => links.push(*link_id),
+        }
+    }
+    if on_demand_links.len() > FAN_OUT {
+        on_demand_links = on_demand_links.sample(&mut context.rng, FAN_OUT).copied().collect();
+    }
+    links.extend(on_demand_links);
+    links.sort_unstable();
     links.extend(cell_links.sample(&mut context.rng, FAN_OUT));
     links
 }

@@ -11,6 +11,7 @@ mod dial;
 mod erasure;
 mod gossip;
 mod input;
+mod liveness;
 mod merge;
 mod page;
 mod persistence;
@@ -30,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 pub(crate) use connection::{broadcast_heartbeat, handle_link_opened, receive_frame, remove_link};
-pub(crate) use dial::{count_awaited_dials, record_dial_failure};
+pub(crate) use dial::{can_dial_on_demand, count_awaited_dials, record_dial_failure};
 pub(crate) use gossip::{Gossip, get_startup_status, handle_state_write};
 pub(crate) use input::{LinkTimer, handle_timer, start_links};
 pub(crate) use merge::{ChangeSource, finish_merge, merge_changes, start_merge};
@@ -50,8 +51,10 @@ use crate::health::{Condition, PeerReport};
 use crate::message::{Frame, Message};
 use crate::{Action, BootId, ChangeDigest, Context, Instant, LinkId, NodeId, Priority};
 
+/// The time between two ticks, and between the heartbeats of a small cell.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// After this silence a peer is unresponsive, and a second link is dialed beside the first.
+/// After this silence a peer is unresponsive, and a second link is dialed beside the first. Unless a
+/// request awaits the peer, the ticks without a heartbeat are added.
 pub(crate) const UNRESPONSIVE_AFTER: Duration = Duration::from_millis(2500);
 
 /// What the transport knows about a new link.
@@ -121,6 +124,8 @@ pub struct Heartbeat {
     pub erasure_tag: Option<u64>,
     /// T12: the change that named the sender's operators.
     pub operator_link: ChangeDigest,
+    /// The sender's next heartbeat follows within this many seconds.
+    pub period: u8,
 }
 
 #[derive(Default)]
@@ -145,7 +150,7 @@ struct Link {
     seed: MaskSeed,
     dialed: Option<NodeId>,
     opened_at: Instant,
-    last_received_at: Instant,
+    liveness: liveness::Liveness,
     format: u8,
     /// When this end dials the link's replacement (S9).
     renew_at: Instant,
@@ -217,7 +222,7 @@ impl Links {
 
     /// Returns when the current link with `peer` last delivered a frame.
     pub(crate) fn get_last_received(&self, peer: NodeId) -> Option<Instant> {
-        self.find_link(peer).map(|link| link.last_received_at)
+        self.find_link(peer).map(|link| link.liveness.last_received_at)
     }
 
     /// Returns what the latest heartbeat on the current link with `peer` has shown.
@@ -286,18 +291,19 @@ impl Context {
     /// Returns whether `peer` is this node, or has an authenticated link that is not silent.
     pub(crate) fn is_responsive(&self, peer: NodeId) -> bool {
         peer == self.id
-            || self
-                .links
-                .get_last_received(peer)
-                .is_some_and(|time| self.get_now() - time < UNRESPONSIVE_AFTER)
+            || (self.links.find_link(peer))
+                .is_some_and(|link| link.liveness.is_responsive(self.get_now()))
     }
 
     /// Like [`Self::is_responsive`], but also true for a node that can be dialed on demand.
     pub(crate) fn is_reachable(&self, peer: NodeId) -> bool {
-        self.is_responsive(peer) || dial::can_dial_on_demand(self, peer)
+        self.is_responsive(peer) || can_dial_on_demand(self, peer)
     }
 
     fn send_on_link(&mut self, link_id: LinkId, message: Message) {
+        if let Some(link) = self.links.links.get_mut(&link_id) {
+            link.liveness.record_sent_message(self.time.monotonic, &message);
+        }
         self.actions.push_back(Action::Send {
             link_id,
             frame: Frame { state_tag: self.gossip.get_tag(), load: self.load, message },

@@ -52,6 +52,8 @@ pub(super) struct PeerInventory {
     pub(super) pulled_at: Instant,
     /// This node's and the peer's digest when the last periodic pull started.
     pulled_digests: Option<(u128, u128)>,
+    /// The fields of the last summary that this node has sent.
+    sent_summary: Option<(u128, [bool; 3], [u8; 8])>,
     /// How long the last pull took.
     pub(super) pull_duration: Duration,
     pub(super) may_lack_keys: bool,
@@ -246,7 +248,13 @@ impl Reconciler {
                 layout_tag,
                 has_complete_inventory,
             };
-            context.send_message(peer, summary);
+            // A summary that repeats the last one gets no packet of its own.
+            let content =
+                (digest, [may_lack_keys, has_completed, has_complete_inventory], layout_tag);
+            let previous = self.inventories.entry(peer).or_default().sent_summary.replace(content);
+            if previous != Some(content) || context.has_sent_heartbeat(peer) {
+                context.send_message(peer, summary);
+            }
         }
     }
 

@@ -192,7 +192,8 @@ impl Reconciler {
             self.handle_listing(context, peer, key_id, versions, is_first_pull);
         }
         // L4: no peer lists a key to its former holder, which only sees the key disappear.
-        for key_id in comparison.misplaced_key_ids {
+        // A recovering peer lacks keys whether or not they have moved.
+        for key_id in comparison.misplaced_key_ids.into_iter().filter(|_| !may_lack_keys) {
             if context.find_settled(&key_id).is_some_and(|held| context.needs_move(&held.record)) {
                 self.check_key_for(context, peer, key_id);
             }

@@ -12,6 +12,7 @@ use crate::attempts::Cause;
 use crate::conclusion::Conclusion;
 use crate::decision::{CallTime, Hedge, Plan, select_plan};
 use crate::delegation::{OpenAttempts, ROUND_TRIP_COUNT, decide_delegated_hedge};
+use crate::health::ShareState;
 use crate::key::NameVotes;
 use crate::key::VersionId;
 use crate::link::HEARTBEAT_INTERVAL;
@@ -185,7 +186,13 @@ impl Routes {
             .collect();
         let rotation = context.rng.random_range(0..HOLDER_COUNT);
         let mut untried = VecDeque::new();
-        for mut holders in placements.iter().copied() {
+        // This node would have the key if that were in a layout in which it is a holder.
+        let has_shares = context.condition.shares != ShareState::Recovering;
+        let mut ordered = placements.clone();
+        ordered.sort_by_key(|holders| {
+            has_shares && !operation.is_creation() && holders.contains(&context.id)
+        });
+        for mut holders in ordered {
             holders.rotate_left(rotation);
             holders.sort_by_cached_key(|holder| rank_holder(context, *holder));
             holders.into_iter().for_each(|holder| probe_slow_holder(context, holder));

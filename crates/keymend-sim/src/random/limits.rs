@@ -66,6 +66,7 @@ pub(super) fn draw_limits(rng: &mut impl Rng, probability: f64) -> Limits {
     }
     limits.catalog_page_rows = limits.catalog_page_rows.min(2 * limits.inventory_page_keys);
     limits.inventory_part_keys = limits.inventory_part_keys.min(limits.inventory_page_keys);
+    limits.heartbeats_per_tick = limits.heartbeats_per_tick.min(limits.open_listings);
     // Both ECDSA protocols get tiny limits together.
     limits.five_holder_sessions_per_peer = limits.ecdsa_sessions_per_peer;
     limits.triple_seed_lifetime = limits.triple_seed_lifetime.min(limits.ecdsa_setup_lifetime);

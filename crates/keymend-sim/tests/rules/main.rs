@@ -15,6 +15,8 @@ mod deferred_checks;
 mod erasure;
 mod forwarding;
 mod governance;
+mod growth;
+mod heartbeats;
 mod holder_counts;
 mod imports;
 mod interrupted_names;

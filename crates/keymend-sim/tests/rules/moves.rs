@@ -17,7 +17,7 @@ pub fn set_move_rate(cluster: &mut Cluster, sequence: u64, keys_per_second: u32)
 }
 
 /// Adds 5 nodes, and publishes a layout that consists of them alone.
-fn replace_all_holders(cluster: &mut Cluster) -> [NodeId; 5] {
+pub fn replace_all_holders(cluster: &mut Cluster) -> [NodeId; 5] {
     let added = [(); 5].map(|()| cluster.add_node());
     let members = added.iter().map(|node_id| cluster.create_member(*node_id)).collect();
     cluster.publish_records(vec![Record::Layout(Layout {

@@ -164,6 +164,19 @@ impl Placement {
         select_members(seed, &self.zoned_members[self.select_cell_offset(seed)])
     }
 
+    /// Returns whether [`Self::select_holders`] includes `node_id`. It is faster if it does not.
+    pub fn is_holder(&self, seed: Seed, node_id: NodeId) -> bool {
+        let members = &self.zoned_members[self.select_cell_offset(seed)];
+        let Some((_, zone)) = members.iter().find(|member| member.0 == node_id) else {
+            return false;
+        };
+        let score = compute_score(seed, node_id.0.into());
+        let mut higher_members = (members.iter())
+            .filter(|member| member.1 == *zone && compute_score(seed, member.0.0.into()) > score);
+        higher_members.nth(MAX_HOLDERS_PER_ZONE - 1).is_none()
+            && select_members(seed, members).contains(&node_id)
+    }
+
     /// Returns whether some key could have `node_id` and 4 of the `candidates` as its holders.
     pub fn can_place_together(&self, node_id: NodeId, candidates: &BTreeSet<NodeId>) -> bool {
         self.count_joint_holders(node_id, candidates) == HOLDER_COUNT

@@ -165,7 +165,8 @@ impl Schemes {
             &setup,
         ) && self.can_start_job(urgency)
             && (are_recovered || urgency > Urgency::Reserve)
-            && (urgency != Urgency::Surplus || now >= self.pacer.repair_deadline)
+            && (urgency != Urgency::Surplus
+                || (now >= self.pacer.repair_deadline && context.has_spare_cores()))
         {
             let (refill_id, setup) = (self.allocate_serial(), Arc::clone(&setup));
             context.add_count(Counter::RequestedVoles(urgency), count as u64);

@@ -1,0 +1,98 @@
+//! R9: slows the background work that can wait, while signing waits for a core.
+//!
+//! Thread priorities cannot do that where other processes share the cores, because much of that work
+//! runs on event loops. `journal/growth.md` has the measurements.
+
+use std::time::Duration;
+
+use crate::cluster::LayoutId;
+use crate::{Context, Instant};
+
+/// The level at which nothing is slowed.
+const MAX_LEVEL: u32 = 1024;
+/// The work always progresses.
+const MIN_LEVEL: u32 = MAX_LEVEL / 32;
+/// Without signing for this long, nothing is slowed.
+const SIGNING_MEMORY: Duration = Duration::from_secs(2);
+/// A longer mean wait shows that about 70% of the cores are busy. That leaves room for the burst of
+/// a failure, which the level follows only after a few samples.
+const MAX_CORE_WAIT: Duration = Duration::from_micros(100);
+/// The time in which the level rises from 0 to its maximum.
+const RISE_TIME: Duration = Duration::from_secs(8);
+
+/// A level that rises additively and falls multiplicatively, like TCP's congestion window.
+pub(crate) struct Throttle {
+    level: u32,
+    /// Smoothed over about 4 samples.
+    core_wait: Duration,
+    sampled_at: Instant,
+    /// The newest layout at the last sample.
+    layout: Option<LayoutId>,
+    /// Until then, there is signing to protect.
+    active_until: Instant,
+}
+
+impl Default for Throttle {
+    fn default() -> Self {
+        let (core_wait, sampled_at, active_until) = Default::default();
+        Self { level: MAX_LEVEL, core_wait, sampled_at, layout: None, active_until }
+    }
+}
+
+impl Context {
+    /// Notes that this node takes part in a signature.
+    pub(crate) fn record_signing(&mut self) {
+        self.throttle.active_until = self.get_now() + SIGNING_MEMORY;
+    }
+
+    /// Adjusts the level to `core_wait`, the event loop's mean wait for a core since the last call.
+    pub(crate) fn record_core_wait(&mut self, core_wait: Duration) {
+        let (now, layout) = (self.get_now(), self.get_newest_layout_id());
+        let Throttle { level, sampled_at, .. } = self.throttle;
+        let core_wait = (3 * self.throttle.core_wait + core_wait.min(16 * MAX_CORE_WAIT)) / 4;
+        let level = if self.is_layout_new() {
+            MIN_LEVEL
+        } else if core_wait > MAX_CORE_WAIT {
+            (f64::from(level) * MAX_CORE_WAIT.div_duration_f64(core_wait).clamp(0.5, 0.95)) as u32
+        } else {
+            let rise = (now - sampled_at).div_duration_f64(RISE_TIME).min(1.0);
+            level + (f64::from(MAX_LEVEL) * rise).ceil() as u32
+        };
+        let level = level.clamp(MIN_LEVEL, MAX_LEVEL);
+        self.throttle = Throttle { level, core_wait, sampled_at: now, layout, ..self.throttle };
+    }
+
+    /// Returns the part of the full speed, from 1/32 to 1, at which optional work may run.
+    pub(crate) fn get_background_share(&self) -> f64 {
+        let level = match self.get_now() < self.throttle.active_until {
+            true if self.is_layout_new() => MIN_LEVEL,
+            true => self.throttle.level,
+            false => MAX_LEVEL,
+        };
+        f64::from(level) / f64::from(MAX_LEVEL)
+    }
+
+    /// Returns whether work that has no rate, and that nothing waits for, may start.
+    pub(crate) fn has_spare_cores(&self) -> bool {
+        self.get_background_share() >= 0.5
+    }
+
+    /// Returns the rate that replaces `rate` at present. It is 0 only if `rate` is.
+    pub(crate) fn throttle_rate(&self, rate: u32) -> u32 {
+        (f64::from(rate) * self.get_background_share()).ceil() as u32
+    }
+
+    /// Returns the interval that replaces `interval` at present.
+    pub(crate) fn throttle_interval(&self, interval: Duration) -> Duration {
+        interval.div_f64(self.get_background_share())
+    }
+
+    /// A new layout gives all nodes work at once, so that work starts slowly.
+    fn is_layout_new(&self) -> bool {
+        self.throttle.layout.is_some_and(|layout| Some(layout) != self.get_newest_layout_id())
+    }
+
+    fn get_newest_layout_id(&self) -> Option<LayoutId> {
+        self.cluster.get_newest_layout().map(|placement| placement.get_id())
+    }
+}

@@ -1,0 +1,108 @@
+//! What a layout change costs, and how its work yields to signing (R9).
+
+use std::time::Duration;
+
+use keymend_crypto::Scheme;
+use keymend_protocol::NodeId;
+use keymend_protocol::deal::DealMessage;
+use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::message::Message;
+use keymend_protocol::reconcile::ReconcileMessage;
+use keymend_protocol::route::RouteMessage;
+use keymend_sim::Cluster;
+
+use crate::moves::{replace_all_holders, set_move_rate};
+use crate::support::*;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+const LONG_WAIT: Duration = Duration::from_millis(2);
+
+/// Returns a cluster whose moves are paused, its keys, and their holders in the newest layout.
+fn start_paused_moves(key_count: usize) -> (Cluster, Vec<CertifiedRecord>, [NodeId; 5]) {
+    let mut cluster = Cluster::with_node_count(5);
+    let keys = (0..key_count).map(|_| cluster.create_key(Scheme::Ed25519)).collect();
+    set_move_rate(&mut cluster, 1, 0);
+    let new_holders = replace_all_holders(&mut cluster);
+    cluster.run_for(5 * SECOND);
+    (cluster, keys, new_holders)
+}
+
+/// Reports `core_wait` to the old holders for `duration`, while each signs with `key` if there is one.
+fn run_with_core_wait(
+    cluster: &mut Cluster,
+    key: Option<&CertifiedRecord>,
+    core_wait: Duration,
+    duration: Duration,
+) {
+    for index in 0..duration.as_millis() / SAMPLE_INTERVAL.as_millis() {
+        for node_id in (1..=5).map(NodeId) {
+            cluster.with_node(node_id, |node| node.record_core_wait(core_wait));
+            if let Some(key) = key.filter(|_| index % 10 == 0) {
+                cluster.send_sign_request(node_id, key);
+            }
+        }
+        cluster.run_for(SAMPLE_INTERVAL);
+    }
+}
+
+/// Returns how many of 200 keys move within 4 s.
+fn count_moves(is_signing: bool, core_wait: Duration) -> usize {
+    let (mut cluster, keys, new_holders) = start_paused_moves(200);
+    let key = is_signing.then_some(&keys[0]);
+    run_with_core_wait(&mut cluster, key, core_wait, 10 * SECOND);
+    let plans = record_messages(&mut cluster, move |_, recipient, message| {
+        let is_plan = matches!(message, Message::Deal(DealMessage::Start(_)));
+        (is_plan && recipient == new_holders[0]).then_some(())
+    });
+    set_move_rate(&mut cluster, 2, 50);
+    run_with_core_wait(&mut cluster, key, core_wait, 4 * SECOND);
+    plans.take().len()
+}
+
+#[test]
+fn moves_slow_down_only_while_signing_waits_for_a_core_and_never_stop() {
+    assert_eq!(count_moves(true, Duration::ZERO), 200);
+    assert_eq!(count_moves(false, LONG_WAIT), 200);
+    let count = count_moves(true, LONG_WAIT);
+    assert!((10..=50).contains(&count), "{count} keys have moved");
+}
+
+#[test]
+fn new_layout_starts_at_the_lowest_share_and_reaches_the_full_one() {
+    let (mut cluster, key, ..) = start_with_key(5);
+    let get_share = |cluster: &Cluster| cluster.get_node(NodeId(1)).get_background_share();
+    run_with_core_wait(&mut cluster, Some(&key), Duration::ZERO, SECOND);
+    assert_eq!(get_share(&cluster), 1.0);
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &[]);
+    run_with_core_wait(&mut cluster, Some(&key), Duration::ZERO, SECOND);
+    assert!(get_share(&cluster) < 0.2);
+    run_with_core_wait(&mut cluster, Some(&key), Duration::ZERO, 8 * SECOND);
+    assert_eq!(get_share(&cluster), 1.0);
+}
+
+#[test]
+fn new_holder_forwards_a_request_for_an_unmoved_key_once() {
+    let (mut cluster, keys, new_holders) = start_paused_moves(1);
+    let recipients = record_messages(&mut cluster, |_, recipient, message| {
+        matches!(message, Message::Route(RouteMessage::Forward { .. })).then_some(recipient)
+    });
+    cluster.sign_with_key(new_holders[0], &keys[0]).unwrap();
+    let recipients = recipients.take();
+    assert!(matches!(recipients[..], [holder] if holder <= NodeId(5)), "{recipients:?}");
+}
+
+/// L4: a key that a peer lacks may have moved, unless that peer is recovering.
+#[test]
+fn rebuild_during_the_moves_causes_no_query_per_key() {
+    let (mut cluster, keys, _) = start_paused_moves(100);
+    let queries = record_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Reconcile(ReconcileMessage::Query { .. })).then_some(())
+    });
+    cluster.replace_node(NodeId(1));
+    cluster.wait_until_ready();
+    cluster.run_for(5 * SECOND);
+    assert!(keys.iter().all(|key| list_shares(&cluster, NodeId(1), key.record.key_id).len() == 1));
+    let query_count = queries.take().len();
+    assert!(query_count < keys.len(), "{query_count} queries");
+}
