@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -96,14 +96,18 @@ impl MixedCluster {
         assert_eq!(count_shares(), share_count);
     }
 
+    fn build_command(&self, binary: &Path, arguments: &str) -> Command {
+        let mut command = Command::new(binary);
+        command.args(arguments.split(' ')).current_dir(self.workspace.get_directory());
+        command.stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
     /// Runs the operators' command of `binary`, and returns its standard error.
     #[track_caller]
     fn approve_change(&self, binary: &Path, expected_code: i32, arguments: &str) -> String {
-        let mut command = Command::new(binary);
-        command
-            .args(format!("{arguments} {APPROVAL}").split(' '))
-            .current_dir(self.workspace.get_directory());
-        check_output(command.output().unwrap(), expected_code, arguments).1
+        let output = self.build_command(binary, &format!("{arguments} {APPROVAL}")).output();
+        check_output(output.unwrap(), expected_code, arguments).1
     }
 
     fn read_data_file(&self, node_id: NodeId, name: &str) -> Vec<u8> {
@@ -297,4 +301,63 @@ async fn cluster_signs_throughout_a_scheduled_refresh() {
     let report = cluster.workspace.run_json("refresh schedule --max-age 30d --once");
     assert_eq!(report["skipped"].as_f64(), Some(key_count), "{report}");
     load.check_requests().await;
+}
+
+/// Kills the command and every node ever later, until a finalization has ended before the kill.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs a second build; run tests/upgrade/run"]
+async fn kill_during_a_finalization_loses_nothing() {
+    let (old, new) = (Path::new(BINARY), &PathBuf::from(env::var("KEYMEND_NEXT_BINARY").unwrap()));
+    let (mut delay, mut outcomes) = (Duration::from_millis(5), Vec::new());
+    loop {
+        let cluster = MixedCluster::start(5, 3).await;
+        let (workspace, node_ids) = (&cluster.workspace, cluster.nodes.get_node_ids());
+        let key_ids = workspace.run_command("key create --scheme ed25519 --count 5");
+        cluster.approve_change(old, 0, &build_enrollment(workspace, "former"));
+        cluster.select_release(new);
+        cluster.stop_nodes(&node_ids).await;
+        for &node_id in &node_ids {
+            cluster.nodes.restart_node(node_id).await.unwrap();
+        }
+        cluster.wait_until_ready().await;
+        cluster.approve_change(new, 0, "client revoke former");
+
+        let arguments = format!("cluster finalize-upgrade {APPROVAL}");
+        let mut process = cluster.build_command(new, &arguments).spawn().unwrap();
+        tokio::time::sleep(delay).await;
+        let _ = process.kill();
+        cluster.nodes.kill_all_nodes();
+        let has_ended = process.wait().unwrap().success();
+        // C1: the earlier release opens no directory with a file that it cannot parse.
+        let get_format = |node_id| u32::from(cluster.read_data_file(node_id, "identity")[8]);
+        let mut raised_count = 0;
+        for &node_id in &node_ids {
+            let is_raised = get_format(node_id) > BASE_DIRECTORY_FORMAT;
+            let is_new =
+                cluster.read_data_file(node_id, "cluster-state")[96..].starts_with(b"#next");
+            assert!(is_raised || !is_new, "node {node_id}");
+            raised_count += usize::from(is_raised);
+            cluster.nodes.restart_node(node_id).await.unwrap();
+        }
+        outcomes.push(raised_count);
+
+        cluster.nodes.wait_until_ready(&node_ids, TIMEOUT).await.unwrap();
+        cluster.approve_change(new, 0, "cluster finalize-upgrade");
+        wait_until("every node has the new format", || {
+            cluster.list_directory_formats() == [BASE_DIRECTORY_FORMAT + 1].into()
+        });
+        cluster.approve_change(new, 0, "layout set-rate 7");
+        workspace.write_file("key-ids", &key_ids);
+        for arguments in ["cluster status --wait 5m", "key refresh --keys-from key-ids"] {
+            check_output(cluster.build_command(new, arguments).output().unwrap(), 0, arguments);
+        }
+        let mut listing = cluster.build_command(new, "key list --client-key former.key");
+        assert!(check_output(listing.output().unwrap(), 1, "key list").1.contains("is revoked"));
+        if has_ended {
+            break;
+        }
+        delay = delay.mul_f64(1.2);
+    }
+    println!("nodes with the new format at each kill: {outcomes:?}");
+    assert!(outcomes.contains(&0) && outcomes.contains(&5));
 }

@@ -11,6 +11,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
+use keymend_admin::{Error, Refusal};
 use keymend_api::ClusterFile;
 use keymend_protocol::cluster::{ClusterState, Record};
 use keymend_protocol::{ChangeDigest, NodeId, VERSION};
@@ -104,13 +105,20 @@ async fn sync_cluster(
 
 async fn finalize_upgrade(context: &Context, approval: &ApprovalArguments) -> Result<()> {
     let session = approval.open_session(context).await?;
-    let version = session.get_state().get_cluster_version();
-    if version >= *VERSION {
-        let text = format_args!("The cluster version is already {version}.");
-        return context.output.print_result(&json!({ "cluster_version": version }), text);
+    let mut version = session.get_state().get_cluster_version();
+    if version < *VERSION {
+        let change = session.build_change(vec![Record::ClusterVersion(VERSION.clone())]);
+        let Err(error) = approval.apply_change(context, &session, change).await else {
+            return Ok(());
+        };
+        // The submission can finish the entry of an interrupted finalization.
+        version = match error.downcast_ref() {
+            Some(Error::Refused(Refusal::FinalizedUpgrade { version })) => version.clone(),
+            _ => return Err(error),
+        };
     }
-    let change = session.build_change(vec![Record::ClusterVersion(VERSION.clone())]);
-    approval.apply_change(context, &session, change).await
+    let text = format_args!("The cluster version is already {version}.");
+    context.output.print_result(&json!({ "cluster_version": version }), text)
 }
 
 fn create_cluster(context: &Context, operators: OperatorArguments) -> Result<()> {
