@@ -142,6 +142,15 @@ fn distant_holders_are_learned_once_and_used_again_when_they_return() {
 }
 
 #[test]
+fn one_silent_holder_leaves_half_of_the_latency_target() {
+    run_with_each_seed(|mut fixture| {
+        fixture.cluster.pause_node(FAULTY_NODES[0]);
+        let result = measure_requests(&mut fixture, 1000, |_, _| {});
+        assert!(result.max_latency_ms <= 150, "{result:?}");
+    });
+}
+
+#[test]
 fn two_silent_holders_leave_half_of_the_latency_target() {
     run_with_each_seed(|mut fixture| {
         FAULTY_NODES.into_iter().for_each(|node_id| fixture.cluster.pause_node(node_id));

@@ -300,6 +300,24 @@ fn saturated_signers_delay_no_other_key() {
 }
 
 #[test]
+fn signer_that_repeatedly_pauses_delays_no_other_key() {
+    let latency = measure_other_key_with(
+        |_, _| {},
+        |cluster, index, coordinator, key| {
+            let is_signer = |node_id: &NodeId| !key.record.holders.contains(node_id);
+            let signer = cluster.list_running_nodes().into_iter().find(is_signer).unwrap();
+            match index % 80 {
+                0 => cluster.pause_node(signer),
+                70 => cluster.resume_node(signer),
+                _ => {}
+            }
+            vec![cluster.send_sign_request(coordinator, key)]
+        },
+    );
+    assert!(latency < DEADLINE, "{latency:?}");
+}
+
+#[test]
 fn late_signature_beside_a_cut_pair_delays_no_later_request() {
     let latency = measure_other_key_with(cut_pair, |cluster, index, coordinator, key| {
         let peers = key.record.holders.into_iter().filter(|holder| *holder != coordinator);

@@ -15,6 +15,7 @@ mod overload;
 mod policy;
 mod renewal;
 mod requests;
+mod returning_holders;
 mod saturation;
 mod signer;
 mod vole_pool;

@@ -1,0 +1,89 @@
+//! R9: the ECDSA setups of holders that return delay no signature.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keymend_crypto::Scheme;
+use keymend_protocol::NodeId;
+use keymend_protocol::message::Message;
+use keymend_protocol::sign::{SetupStep, SignMessage};
+use keymend_sim::Verdict;
+
+use crate::fixture::{DEADLINE, Fixture};
+
+/// Replaces the last 2 of `peers`, whose repair then stalls. Returns the count of urgent setup steps.
+fn start_stalled_rebuilds(fixture: &mut Fixture) -> Rc<Cell<usize>> {
+    let urgent_count = Rc::new(Cell::new(0));
+    let counter = Rc::clone(&urgent_count);
+    fixture.cluster.set_frame_hook(move |_, _, frame| match frame.message {
+        Message::Repair(_) => Verdict::Drop,
+        Message::Sign(SignMessage::Setup { is_urgent: false, .. }) => Verdict::Drop,
+        Message::Sign(SignMessage::Setup { .. }) => {
+            counter.update(|count| count + 1);
+            Verdict::Deliver
+        }
+        _ => Verdict::Deliver,
+    });
+    fixture.peers[2..].iter().for_each(|node_id| fixture.cluster.replace_node(*node_id));
+    fixture.cluster.run_for(Duration::from_millis(500));
+    urgent_count
+}
+
+/// One of the 3 holders with shares needs 70 ms for each job, but answers probes.
+#[test]
+fn hedge_expedites_no_setup_with_a_recovering_holder() {
+    let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+    let urgent_count = start_stalled_rebuilds(&mut fixture);
+    fixture.cluster.set_job_time(fixture.peers[0], Duration::from_millis(70));
+    assert!(fixture.sign_payload() < DEADLINE);
+    assert_eq!(urgent_count.get(), 0);
+}
+
+/// P4: the recovering holders may have the share, so they are asked if no other quorum signs.
+#[test]
+fn request_without_another_quorum_expedites_a_setup_with_a_recovering_holder() {
+    for is_paused in [true, false] {
+        let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+        let urgent_count = start_stalled_rebuilds(&mut fixture);
+        match is_paused {
+            true => fixture.cluster.pause_node(fixture.peers[0]),
+            false => fixture.cluster.block_direction(fixture.peers[0], fixture.peers[1]),
+        }
+        fixture.start_requests(1);
+        fixture.cluster.run_for(if is_paused { DEADLINE * 2 / 3 } else { 2 * DEADLINE });
+        assert!(urgent_count.get() > 0, "is_paused {is_paused}");
+    }
+}
+
+/// The node with the highest ID gets 4 urgent offers at once, and then a request.
+#[test]
+fn signing_job_overtakes_expedited_setups() {
+    let (node_id, job_time) = (NodeId(5), Duration::from_millis(20));
+    let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+    fixture.set_interceptor(|_, _, message| !matches!(message, SignMessage::Setup { step, .. } if matches!(**step, SetupStep::Offer(_))));
+    fixture.take_messages();
+    fixture.restart_node(node_id);
+    fixture.cluster.run_for(Duration::from_secs(2));
+    fixture.cluster.set_job_time(node_id, job_time);
+    let mut offers = std::collections::BTreeMap::new();
+    for (sender, _, message) in fixture.take_messages() {
+        if let SignMessage::Setup { generation, step, .. } = message
+            && matches!(*step, SetupStep::Offer(_))
+        {
+            offers.insert(sender, SignMessage::Setup { generation, is_urgent: true, step });
+        }
+    }
+    assert_eq!(offers.len(), 4);
+    fixture.cluster.clear_frame_hook();
+    for (sender, offer) in offers {
+        assert!(fixture.cluster.inject_message(sender, node_id, offer));
+    }
+    fixture.cluster.run_for(job_time / 2);
+    // Its first job refuses this request.
+    let mut request = fixture.create_request();
+    request.authorization.signature.0[0] ^= 1;
+    let handle = fixture.cluster.send_request(node_id, request);
+    let reply = fixture.cluster.wait_for_reply(handle);
+    assert!(reply.result.is_err() && (job_time..2 * job_time).contains(&reply.latency), "{reply:?}");
+}
