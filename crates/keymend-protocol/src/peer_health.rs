@@ -9,6 +9,11 @@ use crate::{Context, Instant, NodeId};
 
 /// How long a peer that sent an invalid message ranks behind the others.
 const MISBEHAVIOR_PENALTY: Duration = Duration::from_secs(30);
+/// A peer that has been silent for this long may still be so to others: TCP resumes each connection
+/// by its own timer, and a lossy path stalls again.
+const MIN_OUTAGE: Duration = Duration::from_millis(150);
+/// How long such a peer ranks behind the others.
+const OUTAGE_SUSPICION: Duration = Duration::from_secs(3);
 /// A smaller delay is jitter. This is also the shortest interval between two probes.
 pub(crate) const MAX_JITTER: Duration = Duration::from_millis(20);
 /// Limits the effect of one outlier, such as a response from a process that was paused.
@@ -42,6 +47,8 @@ pub(crate) struct PeerHealth {
     avoided_until: Instant,
     /// Until then, or until it signs, the peer may have caused a failure that identified nobody.
     pub(crate) suspected_until: Instant,
+    /// When [`OUTAGE_SUSPICION`] ends.
+    unstable_until: Instant,
     pub(crate) open_attempt_count: u32,
     /// Whether the peer has reported a complete recovery with all ECDSA setups.
     pub(crate) is_recovered: bool,
@@ -50,6 +57,9 @@ pub(crate) struct PeerHealth {
 impl PeerHealth {
     /// Notes any signing message. The first for `attempt_id` is a sample, even if that attempt has ended.
     pub(crate) fn record_message(&mut self, now: Instant, attempt_id: Option<AttemptId>) {
+        if self.get_silence(now) >= MIN_OUTAGE {
+            self.unstable_until = now + OUTAGE_SUSPICION;
+        }
         self.heard_at = now;
         let index = attempt_id.and_then(|id| self.proposals.iter().position(|sent| sent.0 == id));
         if let Some((_, sent_at)) =
@@ -159,6 +169,11 @@ impl PeerHealth {
     /// Ranks the peer behind the others until `deadline`, for something that it did.
     pub(crate) fn avoid_until(&mut self, deadline: Instant) {
         self.avoided_until = self.avoided_until.max(deadline);
+    }
+
+    /// Returns whether an attempt with the peer is likelier to fail than its response time shows.
+    pub(crate) fn is_suspected(&self, now: Instant) -> bool {
+        now < self.suspected_until.max(self.unstable_until)
     }
 
     pub(crate) fn is_avoided(&self, now: Instant) -> bool {

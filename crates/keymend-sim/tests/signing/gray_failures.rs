@@ -1,12 +1,15 @@
 //! S5, S6: a busy ECDSA key on slow machines, whose holders pause, fall silent or become distant.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_protocol::attempts::Cause;
 use keymend_protocol::sign::Method;
 use keymend_protocol::{Counter, NodeId};
-use keymend_sim::{Cluster, ClusterOptions};
+use keymend_sim::{Cluster, ClusterOptions, Verdict};
 use rand::RngExt;
 
 use crate::fixture::Fixture;
@@ -107,6 +110,52 @@ fn set_outgoing_delay(cluster: &mut Cluster, delay: Duration) {
             cluster.set_link_delay(sender, recipient, delay);
         }
     }
+}
+
+/// Stalls the connections of the faulty nodes as TCP does after a loss, in each direction by itself.
+/// Each millisecond, `get_stall_ms` returns the duration of a new stall of one direction, or 0.
+fn measure_stalls(
+    fixture: &mut Fixture,
+    get_stall_ms: fn(&mut Cluster, u32) -> u64,
+) -> Measurement {
+    let remaining_ms = Rc::new(RefCell::new(BTreeMap::new()));
+    for faulty in FAULTY_NODES {
+        for other in fixture.cluster.list_nodes() {
+            remaining_ms.borrow_mut().extend([((faulty, other), 0), ((other, faulty), 0)]);
+        }
+    }
+    let shared = Rc::clone(&remaining_ms);
+    fixture.cluster.set_frame_hook(move |sender, recipient, _| {
+        let delay_ms = shared.borrow().get(&(sender, recipient)).copied().unwrap_or(0);
+        Verdict::Delay(Duration::from_millis(delay_ms))
+    });
+    measure_requests(fixture, 3000, |cluster, time_ms| {
+        for stall_ms in remaining_ms.borrow_mut().values_mut() {
+            *stall_ms = if *stall_ms > 0 { *stall_ms - 1 } else { get_stall_ms(cluster, time_ms) };
+        }
+    })
+}
+
+#[test]
+fn connections_that_resume_one_at_a_time_need_one_hedge() {
+    run_with_each_seed(|mut fixture| {
+        let result = measure_stalls(&mut fixture, |cluster, time_ms| match time_ms {
+            0 => cluster.get_rng().random_range(800..2000),
+            _ => 0,
+        });
+        assert!(result.max_latency_ms <= 150, "{result:?}");
+    });
+}
+
+#[test]
+fn retransmission_timeouts_of_two_holders_make_no_request_late() {
+    run_with_each_seed(|mut fixture| {
+        let result = measure_stalls(&mut fixture, |cluster, _| {
+            let is_lost = cluster.get_rng().random_ratio(1, 1000);
+            if is_lost { 200 << cluster.get_rng().random_range(0..2) } else { 0 }
+        });
+        assert!(result.max_latency_ms <= 300, "{result:?}");
+    });
 }
 
 #[test]

@@ -304,12 +304,12 @@ fn signer_that_repeatedly_pauses_delays_no_other_key() {
     let latency = measure_other_key_with(
         |_, _| {},
         |cluster, index, coordinator, key| {
-            let is_signer = |node_id: &NodeId| !key.record.holders.contains(node_id);
-            let signer = cluster.list_running_nodes().into_iter().find(is_signer).unwrap();
-            match index % 80 {
-                0 => cluster.pause_node(signer),
-                70 => cluster.resume_node(signer),
-                _ => {}
+            let is_other = |node_id: &NodeId| !key.record.holders.contains(node_id);
+            if index % 80 == 0 {
+                let signer = cluster.list_running_nodes().into_iter().find(is_other);
+                cluster.pause_node(signer.unwrap());
+            } else if index % 80 == 70 {
+                cluster.list_nodes().into_iter().for_each(|node_id| cluster.resume_node(node_id));
             }
             vec![cluster.send_sign_request(coordinator, key)]
         },

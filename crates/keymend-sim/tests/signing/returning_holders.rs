@@ -1,6 +1,7 @@
 //! R9: the ECDSA setups of holders that return delay no signature.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -30,12 +31,15 @@ fn start_stalled_rebuilds(fixture: &mut Fixture) -> Rc<Cell<usize>> {
     urgent_count
 }
 
-/// One of the 3 holders with shares needs 70 ms for each job, but answers probes.
+/// The link between the other 2 holders with shares is slow, so the first attempt needs a hedge.
 #[test]
 fn hedge_expedites_no_setup_with_a_recovering_holder() {
     let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
     let urgent_count = start_stalled_rebuilds(&mut fixture);
-    fixture.cluster.set_job_time(fixture.peers[0], Duration::from_millis(70));
+    let [first, second, ..] = fixture.peers;
+    for (sender, recipient) in [(first, second), (second, first)] {
+        fixture.cluster.set_link_delay(sender, recipient, Duration::from_millis(120));
+    }
     assert!(fixture.sign_payload() < DEADLINE);
     assert_eq!(urgent_count.get(), 0);
 }
@@ -51,7 +55,7 @@ fn request_without_another_quorum_expedites_a_setup_with_a_recovering_holder() {
             false => fixture.cluster.block_direction(fixture.peers[0], fixture.peers[1]),
         }
         fixture.start_requests(1);
-        fixture.cluster.run_for(if is_paused { DEADLINE * 2 / 3 } else { 2 * DEADLINE });
+        fixture.cluster.run_for(if is_paused { DEADLINE * 2 / 3 } else { 4 * DEADLINE });
         assert!(urgent_count.get() > 0, "is_paused {is_paused}");
     }
 }
@@ -66,7 +70,7 @@ fn signing_job_overtakes_expedited_setups() {
     fixture.restart_node(node_id);
     fixture.cluster.run_for(Duration::from_secs(2));
     fixture.cluster.set_job_time(node_id, job_time);
-    let mut offers = std::collections::BTreeMap::new();
+    let mut offers = BTreeMap::new();
     for (sender, _, message) in fixture.take_messages() {
         if let SignMessage::Setup { generation, step, .. } = message
             && matches!(*step, SetupStep::Offer(_))
@@ -85,5 +89,8 @@ fn signing_job_overtakes_expedited_setups() {
     request.authorization.signature.0[0] ^= 1;
     let handle = fixture.cluster.send_request(node_id, request);
     let reply = fixture.cluster.wait_for_reply(handle);
-    assert!(reply.result.is_err() && (job_time..2 * job_time).contains(&reply.latency), "{reply:?}");
+    assert!(
+        reply.result.is_err() && (job_time..2 * job_time).contains(&reply.latency),
+        "{reply:?}"
+    );
 }

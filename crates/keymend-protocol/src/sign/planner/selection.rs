@@ -251,7 +251,7 @@ impl Planner {
                     round_trip,
                     response_time,
                     preparation,
-                    is_ready: now >= health.suspected_until
+                    is_ready: !health.is_suspected(now)
                         && (method == Method::Frost || health.is_recovered),
                     is_rebuilding: !has_shares && !is_prepared && method == Method::EcdsaThree,
                     load: health.estimate_load(now) + silence + delay + preparation + jitter,
