@@ -1,4 +1,4 @@
-//! R9: the ECDSA setups of holders that return delay no signature.
+//! R9: the ECDSA setups and refills that returning holders cause delay no signature.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -6,10 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
-use keymend_protocol::NodeId;
 use keymend_protocol::message::Message;
-use keymend_protocol::sign::{SetupStep, SignMessage};
-use keymend_sim::Verdict;
+use keymend_protocol::sign::{SetupStep, SignMessage, Urgency};
+use keymend_protocol::{Counter, NodeId};
+use keymend_sim::{ClusterOptions, Verdict};
 
 use crate::fixture::{DEADLINE, Fixture};
 
@@ -93,4 +93,26 @@ fn signing_job_overtakes_expedited_setups() {
         reply.result.is_err() && (job_time..2 * job_time).contains(&reply.latency),
         "{reply:?}"
     );
+}
+
+/// The 3 other holders consume their surplus during the rebuilds, which would pay for 6 times 64 VOLEs.
+#[test]
+fn end_of_a_rebuild_causes_no_burst_of_refills() {
+    let mut fixture = Fixture::with_options(Scheme::EcdsaSecp256k1, ClusterOptions::default());
+    let sign_for_one_second = |fixture: &mut Fixture| {
+        for _ in 0..100 {
+            fixture.start_requests(1);
+            fixture.cluster.run_for(Duration::from_millis(10));
+        }
+    };
+    start_stalled_rebuilds(&mut fixture);
+    sign_for_one_second(&mut fixture);
+    fixture.cluster.clear_frame_hook();
+    (0..8).for_each(|_| sign_for_one_second(&mut fixture));
+    let nodes = fixture.cluster.list_nodes().into_iter().map(|id| fixture.cluster.get_node(id));
+    let counters = nodes.flat_map(|node| node.list_counters());
+    let surplus_counts = counters
+        .filter(|(counter, _)| matches!(counter, Counter::RequestedVoles(Urgency::Surplus)));
+    let vole_count: u64 = surplus_counts.map(|(_, count)| count).sum();
+    assert!(vole_count <= 150, "{vole_count}");
 }
