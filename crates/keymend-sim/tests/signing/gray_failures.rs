@@ -199,6 +199,21 @@ fn one_silent_holder_leaves_half_of_the_latency_target() {
     });
 }
 
+/// Five holders would take 2 times 151 ms. The third needed holder loses its cores for 110 ms at a time.
+#[test]
+fn pauses_of_a_needed_holder_move_no_request_to_two_distant_ones() {
+    run_with_each_seed(|mut fixture| {
+        set_outgoing_delay(&mut fixture.cluster, Duration::from_millis(151));
+        measure_requests(&mut fixture, 1000, |_, _| {});
+        let result = measure_requests(&mut fixture, 1500, |cluster, time_ms| match time_ms % 750 {
+            0 => cluster.pause_node(NodeId(3)),
+            110 => cluster.resume_node(NodeId(3)),
+            _ => {}
+        });
+        assert!(result.max_latency_ms < 300, "{result:?}");
+    });
+}
+
 #[test]
 fn two_silent_holders_leave_half_of_the_latency_target() {
     run_with_each_seed(|mut fixture| {

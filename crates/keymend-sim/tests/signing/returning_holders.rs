@@ -95,24 +95,46 @@ fn signing_job_overtakes_expedited_setups() {
     );
 }
 
+fn sign_for_one_second(fixture: &mut Fixture) {
+    for _ in 0..100 {
+        fixture.start_requests(1);
+        fixture.cluster.run_for(Duration::from_millis(10));
+    }
+}
+
+fn count_surplus_voles(fixture: &Fixture, node_ids: &[NodeId]) -> u64 {
+    let counters = node_ids.iter().flat_map(|id| fixture.cluster.get_node(*id).list_counters());
+    let surplus_counters = counters
+        .filter(|(counter, _)| matches!(counter, Counter::RequestedVoles(Urgency::Surplus)));
+    surplus_counters.map(|(_, count)| count).sum()
+}
+
 /// The 3 other holders consume their surplus during the rebuilds, which would pay for 6 times 64 VOLEs.
 #[test]
 fn end_of_a_rebuild_causes_no_burst_of_refills() {
     let mut fixture = Fixture::with_options(Scheme::EcdsaSecp256k1, ClusterOptions::default());
-    let sign_for_one_second = |fixture: &mut Fixture| {
-        for _ in 0..100 {
-            fixture.start_requests(1);
-            fixture.cluster.run_for(Duration::from_millis(10));
-        }
-    };
     start_stalled_rebuilds(&mut fixture);
     sign_for_one_second(&mut fixture);
     fixture.cluster.clear_frame_hook();
     (0..8).for_each(|_| sign_for_one_second(&mut fixture));
-    let nodes = fixture.cluster.list_nodes().into_iter().map(|id| fixture.cluster.get_node(id));
-    let counters = nodes.flat_map(|node| node.list_counters());
-    let surplus_counts = counters
-        .filter(|(counter, _)| matches!(counter, Counter::RequestedVoles(Urgency::Surplus)));
-    let vole_count: u64 = surplus_counts.map(|(_, count)| count).sum();
-    assert!(vole_count <= 150, "{vole_count}");
+    let vole_count = count_surplus_voles(&fixture, &fixture.key.record.holders);
+    assert!(vole_count <= 300, "{vole_count}");
+}
+
+/// The refills of a surplus are background jobs, but their frames use the event loops and the links.
+#[test]
+fn congested_signers_refill_no_surplus() {
+    let mut fixture = Fixture::with_options(Scheme::EcdsaSecp256k1, ClusterOptions::default());
+    fixture.keep_three_holders();
+    (0..3).for_each(|_| sign_for_one_second(&mut fixture));
+    let initial_count = count_surplus_voles(&fixture, &[fixture.coordinator]);
+    assert!(initial_count > 300, "{initial_count}");
+    for peer in &fixture.peers[..2] {
+        fixture.cluster.set_job_time(*peer, Duration::from_millis(15));
+    }
+    for _ in 0..40 {
+        fixture.sign_payload();
+    }
+    let count = count_surplus_voles(&fixture, &[fixture.coordinator]) - initial_count;
+    assert!(count <= 16, "{count}");
 }

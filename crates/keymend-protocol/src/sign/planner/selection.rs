@@ -55,6 +55,7 @@ struct Candidate {
     cost: u32,
     round_trip: Duration,
     response_time: Duration,
+    usual_response_time: Duration,
     /// The expected wait for a repair, nonces or a setup, if 3 holders sign.
     preparation: Duration,
     /// Whether it has all that an attempt of 3 holders needs, and is under no suspicion.
@@ -130,8 +131,7 @@ impl Planner {
                 && candidates.iter().all(|candidate| candidate.cost == 0)
                 && !has_silent_pair(context, &version.record.holders)
             {
-                let slowest = candidates.iter().map(|candidate| candidate.response_time).max();
-                let duration = scale_response_time(method, slowest.unwrap_or_default());
+                let duration = predict_five_holder_duration(&candidates);
                 let plan = Plan { duration, cost: version_cost, load: Duration::ZERO };
                 plans.push(((version, method, None), plan));
             }
@@ -250,6 +250,7 @@ impl Planner {
                                 + 2 * u32::from(has_fault || !has_shares)),
                     round_trip,
                     response_time,
+                    usual_response_time: health.get_usual_response_time(),
                     preparation,
                     is_ready: !health.is_suspected(now)
                         && (method == Method::Frost || health.is_recovered),
@@ -265,6 +266,18 @@ impl Planner {
         }
         (candidates, silent_count)
     }
+}
+
+/// The longest path leads from the coordinator through 2 of the 4 `candidates` and back. If their
+/// delays lie in one direction, it takes the sum of their response times.
+fn predict_five_holder_duration(candidates: &[Candidate]) -> Duration {
+    let mut usual_times: [_; HOLDER_COUNT - 1] =
+        std::array::from_fn(|offset| candidates[offset].usual_response_time);
+    usual_times.sort_unstable();
+    let [.., second_longest, longest] = usual_times;
+    let slowest = candidates.iter().map(|candidate| candidate.response_time).max();
+    scale_response_time(Method::EcdsaFive, slowest.unwrap_or_default())
+        .max(longest + second_longest)
 }
 
 fn plan_pair(method: Method, first: &Candidate, second: &Candidate) -> Plan {

@@ -20,6 +20,7 @@ use super::{SchemeResult, Schemes};
 use crate::encoding::hash_parts;
 use crate::entropy::Purpose;
 use crate::key::KeyRecord;
+use crate::peer_health::MAX_JITTER;
 use crate::schedule::JobResult;
 use crate::sign::input::SigningResult;
 use crate::sign::{RefillRequest, SignMessage, Urgency, VoleMessage};
@@ -157,6 +158,13 @@ impl Schemes {
         let (round_trip, overdue_after) = (health.get_round_trip(), 2 * health.get_timeout(now));
         // R9: a reserve takes no bandwidth from a rebuild.
         let are_recovered = health.is_recovered && self.pacer.is_recovered;
+        let is_congested = health.predict_response_time(now) > round_trip + MAX_JITTER / 2;
+        // R9: a rebuild or congestion consumes the surplus, which lowers the load just then.
+        let is_surplus_suspended =
+            now < self.pacer.repair_deadline || !context.has_spare_cores() || is_congested;
+        if is_surplus_suspended {
+            self.get_vole_pool(peer_id).limit_credit();
+        }
         while let Some((count, urgency)) = self.get_vole_pool(peer_id).plan_refill(
             now,
             &context.limits,
@@ -165,8 +173,7 @@ impl Schemes {
             &setup,
         ) && self.can_start_job(urgency)
             && (are_recovered || urgency > Urgency::Reserve)
-            && (urgency != Urgency::Surplus
-                || (now >= self.pacer.repair_deadline && context.has_spare_cores()))
+            && (urgency != Urgency::Surplus || !is_surplus_suspended)
         {
             let (refill_id, setup) = (self.allocate_serial(), Arc::clone(&setup));
             context.add_count(Counter::RequestedVoles(urgency), count as u64);

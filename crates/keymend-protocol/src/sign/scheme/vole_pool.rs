@@ -34,9 +34,9 @@ pub(super) const MAX_BATCH_SIZE: usize = 8;
 const LOCAL_AWAITED_COUNT: usize = 48;
 const AWAITED_COUNT_PER_MS: usize = 4;
 /// With its surplus, a pool lasts for this long. That covers the rebuild of a zone.
-const SURPLUS_TIME: Duration = Duration::from_secs(10);
+const SURPLUS_TIME: Duration = Duration::from_secs(3);
 /// The credit that one VOLE of a surplus costs. Each attempt for a common key earns 1, so the 20 pools
-/// of 5 holders take a tenth of a VOLE per signature, and fill within about the lifetime of a setup.
+/// of 5 holders take a tenth of a VOLE per signature, and fill within about 10 minutes.
 const VOLE_CREDIT: usize = 200;
 /// The credit that a used VOLE earns, so a pool in use grows by half of that use.
 const USAGE_CREDIT: usize = VOLE_CREDIT * 3 / 2;
@@ -115,6 +115,11 @@ impl VolePool {
         self.demand.record_events(now, attempt_count);
         self.add_credit(attempt_count);
         self.demand.estimate_count(now, self.failover_time) > self.receiver_halves.len()
+    }
+
+    /// R9: keeps the credit for one refill, or all pools would catch up at once after a suspension.
+    pub(super) fn limit_credit(&mut self) {
+        self.credit = self.credit.min(MAX_BATCH_SIZE * VOLE_CREDIT);
     }
 
     fn add_credit(&mut self, credit: usize) {
