@@ -31,16 +31,16 @@ fn start_stalled_rebuilds(fixture: &mut Fixture) -> Rc<Cell<usize>> {
     urgent_count
 }
 
-/// The link between the other 2 holders with shares is slow, so the first attempt needs a hedge.
+/// One of the 3 holders with shares pauses, but not for so long that it counts as silent.
 #[test]
 fn hedge_expedites_no_setup_with_a_recovering_holder() {
     let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
     let urgent_count = start_stalled_rebuilds(&mut fixture);
-    let [first, second, ..] = fixture.peers;
-    for (sender, recipient) in [(first, second), (second, first)] {
-        fixture.cluster.set_link_delay(sender, recipient, Duration::from_millis(120));
-    }
-    assert!(fixture.sign_payload() < DEADLINE);
+    fixture.cluster.pause_node(fixture.peers[0]);
+    let handle = fixture.start_requests(1)[0];
+    fixture.cluster.run_for(Duration::from_millis(140));
+    fixture.cluster.resume_node(fixture.peers[0]);
+    assert!(fixture.wait_for_signature(handle) < DEADLINE);
     assert_eq!(urgent_count.get(), 0);
 }
 

@@ -25,6 +25,7 @@ const PREPARATION_TIME: Duration = Duration::from_millis(200);
 /// The terms of [`Plan::cost`]. Each outweighs the later ones.
 const REPETITION_COST: u32 = 1 << 24;
 const FAILURE_COST: u32 = 1 << 12;
+const LATENESS_COST: u32 = 1 << 11;
 const CONDUCT_COST: u32 = 1 << 8;
 const VERSION_COST: u32 = 1 << 4;
 
@@ -131,8 +132,8 @@ impl Planner {
                 && candidates.iter().all(|candidate| candidate.cost == 0)
                 && !has_silent_pair(context, &version.record.holders)
             {
-                let duration = predict_five_holder_duration(&candidates);
-                let plan = Plan { duration, cost: version_cost, load: Duration::ZERO };
+                let mut plan = plan_five_holders(context, &candidates);
+                plan.cost += version_cost;
                 plans.push(((version, method, None), plan));
             }
             for (offset, first) in candidates.iter().enumerate() {
@@ -142,7 +143,7 @@ impl Planner {
                     if quorum.is_some_and(|quorum| quorum.is_unlinked || is_untried_required) {
                         continue;
                     }
-                    let mut plan = plan_pair(method, first, second);
+                    let mut plan = plan_pair(context, method, first, second);
                     plan.cost += version_cost;
                     if self.suspended_pairs.is_suspended(now, &(method, sort_pair(pair))) {
                         // A retry prefers a signer of the failed attempt to such a pair.
@@ -268,25 +269,36 @@ impl Planner {
     }
 }
 
-/// The longest path leads from the coordinator through 2 of the 4 `candidates` and back. If their
-/// delays lie in one direction, it takes the sum of their response times.
-fn predict_five_holder_duration(candidates: &[Candidate]) -> Duration {
+/// Returns the cost of a plan that is late whenever its signers take their usual time. Another plan
+/// that only a recent pause prolongs may still be on time.
+fn compute_lateness_cost(context: &Context, usual_duration: Duration) -> u32 {
+    LATENESS_COST * u32::from(usual_duration >= context.limits.latency_target)
+}
+
+fn plan_five_holders(context: &Context, candidates: &[Candidate]) -> Plan {
     let mut usual_times: [_; HOLDER_COUNT - 1] =
         std::array::from_fn(|offset| candidates[offset].usual_response_time);
     usual_times.sort_unstable();
+    // The longest path leads through 2 holders, whose delays can each lie in one direction.
     let [.., second_longest, longest] = usual_times;
     let slowest = candidates.iter().map(|candidate| candidate.response_time).max();
-    scale_response_time(Method::EcdsaFive, slowest.unwrap_or_default())
-        .max(longest + second_longest)
+    Plan {
+        duration: scale_response_time(Method::EcdsaFive, slowest.unwrap_or_default())
+            .max(longest + second_longest),
+        cost: compute_lateness_cost(context, longest + second_longest),
+        load: Duration::ZERO,
+    }
 }
 
-fn plan_pair(method: Method, first: &Candidate, second: &Candidate) -> Plan {
+fn plan_pair(context: &Context, method: Method, first: &Candidate, second: &Candidate) -> Plan {
     let (near, far) =
         (first.round_trip.min(second.round_trip), first.round_trip.max(second.round_trip));
+    let usual_time = first.usual_response_time.max(second.usual_response_time);
     Plan {
         duration: scale_response_time(method, first.response_time.max(second.response_time))
             + first.preparation.max(second.preparation),
         cost: method.get_cost()
+            + compute_lateness_cost(context, scale_response_time(method, usual_time))
             + first.cost
             + second.cost
             + CONDUCT_COST * (u32::from(!first.is_ready) + u32::from(!second.is_ready)),
