@@ -11,6 +11,7 @@ Each test asserts the limit, so it fails if the behaviour changes.
 | A block's earlier content is no damage | A write never happened; or it did, and the device returns all its blocks as they were before | The disks are equal, and the first run is every ordinary crash | `earlier_content_of_a_page_is_no_damage` |
 | An older version signs until it is replaced | No refresh has happened, and 2 holders are down; or 3 holders are restored to before it, and the other 2 are down | P4 in the first run | `restored_version_signs_until_its_replacement` |
 | Disks fail just after damage is erased | The other holders keep their disks; or 3 lose them just after their answers | The runs differ only after the decision. V5 demands the erasure in the first | `damage_is_erasable_just_after_three_unnoticed_losses` |
+| An interrupted creation keeps its name after 3 replacements | The creation never settled; or a client got the key, 3 holders lost their disks before its row spread, and the other 2 have entries from before they confirmed it: backups, or entries of 0.2.0-alpha.2. Entries and rows are equal | I4 in the second run: a new key would be the name's second | `creation_keeps_its_name_after_three_replacements_whether_or_not_it_was_confirmed` |
 
 ## What the arguments do not cover
 
@@ -21,14 +22,13 @@ Each test asserts the limit, so it fails if the behaviour changes.
 - **Status.** A node could relay 3 holders' signatures of a client's nonce. A client that verifies those is an SDK; the limit concerns clients that verify nothing.
 - **Earlier content.** A checksum tree would detect a stale page beside a current root. The device can return the root's earlier content too. In both cases the peers repair the share.
 - **Older version.** A holder that has heard of the refresh could refuse the older version. With fewer than 3 shares of the refresh and a holder down, the key would then not sign, although 3 holders have one version (P4).
+- **Interrupted creation.** The second run exceeds P7, so keeping the name is a choice of I4 over availability. The cluster gives operators no better evidence than the nodes have. Only the records of every client that
+  may create the name could, and [an operator record](key-seeds.md#names) would rest on those. Another name needs no such trust.
 
-**Second reader** (model review): accepted the six arguments with these restrictions, and the threat model's argument about a restored majority. The first two hold only for
+**Second reader** (model review): accepted the first six arguments with these restrictions, and the threat model's argument about a restored majority. The first two hold only for
 pooled randomness and for an active thief, and the threat model says so.
 
 ## Not such a limit
-
-An abandoned creation keeps its name after 3 replacements. No rule of the nodes can free it: `confirmed_key_keeps_its_name_after_three_replacements` leaves the same entries, from a
-confirmed key of 0.2.0-alpha.2, and so do 2 backups from the middle of a creation. The operators' own records can tell the runs apart, so [an operator record](key-seeds.md#names) would close it. It stays a known issue.
 
 Three retired nodes with the keys of all 5 former holders can attach a foreign key to a name (`former_holders_attach_no_foreign_key_to_a_name`). Its bytes equal those of a key that was restored
 to a retired layout, but a further witness tells them apart: a key from a retired layout could need a record of its existence on the current nodes, or an operator's approval. [That is the rule now](retired-names.md).

@@ -7,12 +7,14 @@ use keymend_protocol::api::{ErrorCode, KeyState, RequestError};
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::key::Stage::{self, Committed, Prepared};
 use keymend_protocol::key::{CertifiedRecord, KeyEntry};
+use keymend_protocol::message::Message;
 use keymend_protocol::settle::Step;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use crate::mixed_backups::take_backups;
 use crate::names::{build_creation, build_read, execute_operation};
 use crate::seed_reuse::list_settled_keys;
 use crate::support::*;
@@ -353,25 +355,39 @@ fn name_is_free_after_a_cell_of_five_loses_all_disks() {
     assert!(create_name(&mut cluster, NODES[0]).is_ok());
 }
 
-mod known_issues {
-
-    use super::*;
-
-    /// The last 2 shares can be those of a confirmed key, and no operator change releases a name.
-    #[test]
-    #[should_panic(expected = "known issue: an abandoned creation keeps its name")]
-    fn abandoned_creation_frees_its_name_after_three_replacements() {
-        let mut cluster = Cluster::with_node_count(5);
-        interrupt_creation(&mut cluster, Committed, &NODES[3..]);
-        NODES[..3].iter().for_each(|node_id| cluster.destroy_node(*node_id));
-        NODES[..3].iter().for_each(|node_id| cluster.replace_node(*node_id));
-        cluster.run_for(SECOND);
-        restart_without_key(&mut cluster, &[], KeyId::MIN);
-        let code = get_error_code(create_name(&mut cluster, NODES[0]));
-        assert_ne!(
-            code,
-            Some(ErrorCode::CreationConflict),
-            "known issue: an abandoned creation keeps its name"
-        );
+/// A limit of I4. Both runs leave the same entries and no row, and in one of them a client has the key.
+#[test]
+fn creation_keeps_its_name_after_three_replacements_whether_or_not_it_was_confirmed() {
+    for (node_count, is_confirmed) in [(5, false), (5, true), (12, false), (12, true)] {
+        let mut cluster = Cluster::with_node_count(node_count);
+        cluster.run_for(5 * SECOND);
+        let request = cluster.create_request(build_creation(Scheme::Ed25519));
+        let seed = request.get_placement_seed().unwrap();
+        let holders @ [replaced @ .., first, second] =
+            cluster.get_holders(KeyId::new(seed, [0; 24]));
+        drop_messages(&mut cluster, move |_, recipient, message| {
+            replaced.contains(&recipient) && matches!(get_step(message), Some(Step::Store(_)))
+        });
+        cluster.send_request(first, request);
+        cluster.run_for(SECOND / 10);
+        let key_id = *cluster.get_disk(first).entries.keys().next().unwrap();
+        let backups = take_backups(&cluster, &[first, second]);
+        if is_confirmed {
+            // The disks are lost before the holders' announcements arrive.
+            drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Catalog(_)));
+            assert_eq!(create_name(&mut cluster, first).unwrap().record.key_id, key_id);
+        }
+        holders.iter().for_each(|node_id| cluster.crash_node(*node_id));
+        cluster.clear_frame_hook();
+        replaced.iter().for_each(|node_id| cluster.destroy_node(*node_id));
+        backups.iter().for_each(|(node_id, disk)| cluster.restore_disk(*node_id, disk));
+        replaced.iter().for_each(|node_id| cluster.replace_node(*node_id));
+        cluster.run_for(30 * SECOND);
+        assert!(cluster.list_nodes().into_iter().all(|id| cluster.find_row(id, key_id).is_none()));
+        let code = get_error_code(create_name(&mut cluster, replaced[0]));
+        assert_eq!(code, Some(ErrorCode::CreationConflict), "node_count {node_count}");
+        for survivor in [first, second] {
+            assert_eq!(list_versions(&cluster, survivor, key_id), [(1, Committed)]);
+        }
     }
 }
