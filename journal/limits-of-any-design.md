@@ -22,8 +22,8 @@ Each test asserts the limit, so it fails if the behaviour changes.
 - **Status.** A node could relay 3 holders' signatures of a client's nonce. A client that verifies those is an SDK; the limit concerns clients that verify nothing.
 - **Earlier content.** A checksum tree would detect a stale page beside a current root. The device can return the root's earlier content too. In both cases the peers repair the share.
 - **Older version.** A holder that has heard of the refresh could refuse the older version. With fewer than 3 shares of the refresh and a holder down, the key would then not sign, although 3 holders have one version (P4).
-- **Interrupted creation.** The second run exceeds P7, so keeping the name is a choice of I4 over availability. The cluster gives operators no better evidence than the nodes have. Only the records of every client that
-  may create the name could, and [an operator record](key-seeds.md#names) would rest on those. Another name needs no such trust.
+- **Interrupted creation.** Both runs have 3 lost disks and so exceed P7. Keeping the name is a choice of I4 over availability, since no name may repeat. The cluster gives operators no better evidence than the nodes have. Only the records of every client that
+  may create the name could, and [an operator record](key-seeds.md#names) would rest on those. Another name needs no such trust. A model review accepted this.
 
 **Second reader** (model review): accepted the first six arguments with these restrictions, and the threat model's argument about a restored majority. The first two hold only for
 pooled randomness and for an active thief, and the threat model says so.

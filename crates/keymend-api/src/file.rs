@@ -66,6 +66,8 @@ impl ClusterFile {
 
     /// Verifies every change and returns the merged state.
     pub fn to_state(&self) -> Result<ClusterState, ChangeError> {
+        SignedChange::precompute_verification(&self.changes);
+        SignedChange::precompute_verification(&self.log);
         let mut state = ClusterState::from_changes(self.cluster_id, &self.changes)?;
         state.merge_changes(&self.log);
         Ok(state)
@@ -128,13 +130,22 @@ impl ClusterFile {
         state: &ClusterState,
     ) -> Result<(), FileError> {
         let mut previous: Self = load_unlocked(path)?;
-        let mut stored = previous.verify_loaded(path)?;
-        // C3: a later release may share the file, and accept changes that this one skips.
-        previous
-            .changes
-            .retain(|change| !stored.get_changes().contains_key(&change.compute_digest()));
-        let mut outcome = stored.merge_changes(&state.list_portable_changes());
-        if !outcome.accepted.is_empty() {
+        let (stored, has_new_changes, mut refused) = match previous.count_missing_changes(state) {
+            Some(missing_count) => {
+                previous.changes.clear();
+                (state.replace_omissions([]), missing_count > 0, Vec::new())
+            }
+            None => {
+                let mut stored = previous.verify_loaded(path)?;
+                // C3: a later release may share the file, and accept changes that this one skips.
+                previous
+                    .changes
+                    .retain(|change| !stored.get_changes().contains_key(&change.compute_digest()));
+                let outcome = stored.merge_changes(&state.list_portable_changes());
+                (stored, !outcome.accepted.is_empty(), outcome.refused)
+            }
+        };
+        if has_new_changes {
             let mut merged = Self::from_state(&stored);
             merged.changes.extend(previous.changes);
             let earlier = load_unlocked::<OmittedChanges>(path)?.omitted_changes;
@@ -144,10 +155,23 @@ impl ClusterFile {
             let omitted = restricted.list_omitted_changes().map(|(_, change)| change.clone());
             file.write_json(&merged.encode_text(omitted.collect()))?;
         }
-        let refusal = outcome.refused.pop();
-        refusal.map_or(Ok(()), |(_, source)| {
+        refused.pop().map_or(Ok(()), |(_, source)| {
             Err(FileError::ConflictingCluster { path: path.into(), source })
         })
+    }
+
+    /// Returns how many changes and entries of `state` this file lacks, if it has no others. Their
+    /// merge is then `state` itself, and needs no verification.
+    fn count_missing_changes(&self, state: &ClusterState) -> Option<usize> {
+        let [changes, log] = [&self.changes, &self.log]
+            .map(|changes| BTreeSet::from_iter(changes.iter().map(SignedChange::compute_digest)));
+        let state_log =
+            BTreeSet::from_iter(state.list_log_changes().map(SignedChange::compute_digest));
+        let is_contained = self.cluster_id == state.get_cluster_id()
+            && changes.iter().all(|digest| state.get_changes().contains_key(digest))
+            && log.is_subset(&state_log);
+        is_contained
+            .then(|| state.get_changes().len() + state_log.len() - changes.len() - log.len())
     }
 }
 

@@ -85,3 +85,25 @@ fn merge_keeps_a_change_that_only_a_later_release_accepts() {
     let saved = ClusterFile::load(&path).unwrap().changes;
     assert!(saved.contains(&later) && saved.contains(&change));
 }
+
+/// T6: the second writer's state lacks the first one's change.
+#[test]
+fn merge_keeps_the_change_of_a_concurrent_writer_and_rewrites_no_current_file() {
+    let operator = SigningKey::from_seed(&[1; 32]);
+    let operators = OperatorSet::new(1, [operator.get_public_key()]).unwrap();
+    let initial = keymend_types::cluster::ClusterState::create_cluster([0; 16], operators);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("cluster.json");
+    ClusterFile::from_state(&initial).save(&path).unwrap();
+    for (rate, expected_count) in [(1, 2), (2, 3)] {
+        let mut state = initial.clone();
+        let change = state.propose_records(vec![state.propose_move_rate(rate)]);
+        state.merge_changes(&[state.sign_change(&change, [&operator], 0)]);
+        ClusterFile::merge_into(&path, &state).unwrap();
+        assert_eq!(ClusterFile::load(&path).unwrap().changes.len(), expected_count);
+    }
+    let edited = fs::read_to_string(&path).unwrap().replace('\n', "\r\n");
+    fs::write(&path, &edited).unwrap();
+    ClusterFile::merge_into(&path, &ClusterFile::load_state(&path).unwrap()).unwrap();
+    assert_eq!(fs::read_to_string(&path).unwrap(), edited);
+}

@@ -56,8 +56,13 @@ impl StartFile {
 
     /// Merges this file into `state`, and returns the new changes.
     fn merge_into(&self, state: &mut ClusterState) -> Result<Vec<SignedChange>, NodeError> {
+        let is_new = |signed: &&SignedChange| {
+            state.get_portable_change(&signed.compute_digest()) != Some(signed)
+        };
+        let new_changes = Vec::from_iter(self.changes.iter().filter(is_new).cloned());
+        SignedChange::precompute_verification(&new_changes);
         let mut merged = state.clone();
-        let outcome = merged.merge_submission(&self.changes);
+        let outcome = merged.merge_submission(&new_changes);
         if outcome.refused.is_empty() {
             *state = merged;
             return Ok(outcome.accepted);

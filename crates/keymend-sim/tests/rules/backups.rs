@@ -458,7 +458,7 @@ fn freeze_of_the_key_the_client_or_backup_stops_its_export() {
         assert!(cluster.publish_proposal(&change));
         let result = export_share(&mut cluster, holder, &key, set_id);
         assert_eq!(get_error_code(result), Some(ErrorCode::Frozen), "{target:?}");
-        cluster.publish_records(vec![Record::Lift(change.body)]);
+        cluster.publish_records(vec![change.propose_lift()]);
         export_share(&mut cluster, holder, &key, set_id).unwrap();
     }
 }

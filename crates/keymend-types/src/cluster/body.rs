@@ -122,11 +122,6 @@ struct Body<H, C> {
     change: C,
 }
 
-#[derive(Deserialize)]
-struct BodyPrefix {
-    header: Option<ChangeHeader>,
-}
-
 impl SignedChange {
     /// Encodes `change`, without approvals. Only earlier releases wrote changes without a `header`.
     pub fn encode_change(header: Option<&ChangeHeader>, change: &Change) -> Self {
@@ -139,7 +134,7 @@ impl SignedChange {
 
     /// Decodes the header, if the body has one.
     pub fn parse_header(&self) -> Result<Option<ChangeHeader>, ChangeError> {
-        Ok(serde_json::from_str::<BodyPrefix>(&self.body)?.header)
+        Ok(self.body.parse_header()?.cloned())
     }
 
     /// Returns the versions in the header, or the lowest ones if there is no valid header.
@@ -154,7 +149,7 @@ impl SignedChange {
     pub fn parse_body(&self) -> Result<Change, ChangeError> {
         self.check_approval_count()?;
         let bytes = self.body.as_bytes();
-        Ok(match self.parse_header()? {
+        Ok(match self.body.parse_header()? {
             None => decode_json_strictly(bytes)?,
             Some(header) if header.min_versions.find_node_upgrade().is_none() => {
                 decode_json_strictly::<Body<ChangeHeader, Change>>(bytes)?.change

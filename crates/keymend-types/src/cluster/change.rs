@@ -8,8 +8,8 @@ use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use super::{KeyStatus, MAX_FREEZES_PER_OPERATOR, Record};
-use crate::encoding::{hash_parts, hex_array, parse_hex_array};
+use super::{ChangeText, KeyStatus, MAX_FREEZES_PER_OPERATOR, Record};
+use crate::encoding::{hex_array, parse_hex_array};
 use crate::{ChangeDigest, ClusterId, NodeId};
 
 /// The most operators, and the most approvals of one change.
@@ -137,8 +137,9 @@ impl OperatorSet {
         let message = change.get_signed_message();
         self.keys.iter().copied().filter(move |key| {
             let approval = change.approvals.iter().find(|approval| approval.operator == *key);
-            approval
-                .is_some_and(|approval| key.verify_signature(&message, &approval.signature).is_ok())
+            approval.is_some_and(|approval| {
+                change.body.is_signature_valid(*key, &message, approval.signature)
+            })
         })
     }
 }
@@ -174,7 +175,7 @@ pub struct SignedChange {
     /// The JSON encoding of a header and a change. Signatures cover these bytes, so JSON needs no
     /// canonical form.
     #[schema(value_type = String)]
-    pub body: Arc<str>,
+    pub body: ChangeText,
     /// The operators' signatures.
     pub approvals: Vec<Approval>,
     /// Absent in a proposal, in a genesis, and in a change without a header.
@@ -229,7 +230,7 @@ pub struct Approval {
 impl SignedChange {
     /// Wraps `body`, without signatures.
     pub fn from_body(body: Arc<str>) -> Self {
-        Self { body, approvals: Vec::new(), submission: None }
+        Self { body: body.into(), approvals: Vec::new(), submission: None }
     }
 
     /// Adds the approval of `operator`, or replaces its earlier one.
@@ -270,7 +271,7 @@ impl SignedChange {
     pub fn get_verified_submission(&self) -> Option<SubmissionSignature> {
         self.submission.filter(|submission| {
             let message = self.get_submission_message(submission.submitted_at_ms);
-            submission.operator.verify_signature(&message, &submission.signature).is_ok()
+            self.body.is_signature_valid(submission.operator, &message, submission.signature)
         })
     }
 
@@ -278,7 +279,7 @@ impl SignedChange {
     pub fn list_approvers(&self) -> impl Iterator<Item = PublicKey> {
         let message = self.get_signed_message();
         let is_valid = move |approval: &&Approval| {
-            approval.operator.verify_signature(&message, &approval.signature).is_ok()
+            self.body.is_signature_valid(approval.operator, &message, approval.signature)
         };
         self.approvals.iter().filter(is_valid).map(|approval| approval.operator)
     }
@@ -295,7 +296,7 @@ impl SignedChange {
     }
 
     pub(super) fn hash_body<const N: usize>(&self) -> [u8; N] {
-        hash_parts("keymend/1/change", &[self.body.as_bytes()])
+        *self.body.get_hash().first_chunk().expect("N is at most 32")
     }
 
     /// Returns the bytes that an approval covers.

@@ -21,6 +21,7 @@ mod shared_map;
 mod state;
 mod subject;
 mod submission;
+mod text;
 mod view;
 
 pub use annotation::Annotation;
@@ -50,3 +51,4 @@ pub use record::{
 };
 pub use shared_map::SharedMap;
 pub use state::{ClusterState, MergeOutcome};
+pub use text::ChangeText;

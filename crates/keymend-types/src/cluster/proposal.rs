@@ -236,6 +236,6 @@ impl SignedChange {
 
     /// T6: returns the record with which the new quorum lifts this omitted change.
     pub fn propose_lift(&self) -> Record {
-        Record::Lift(self.body.clone())
+        Record::Lift(self.body.clone().into())
     }
 }

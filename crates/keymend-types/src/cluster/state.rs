@@ -117,7 +117,7 @@ impl ClusterState {
         changes: impl IntoIterator<Item = &'a SignedChange>,
     ) -> bool {
         let initial_count = self.omitted.len();
-        for signed in changes {
+        for signed in changes.into_iter().filter(|signed| !signed.is_entry()) {
             let digest = signed.compute_digest();
             if !self.changes.contains_key(&digest)
                 && !self.omitted.contains_key(&digest)

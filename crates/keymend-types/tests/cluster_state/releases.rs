@@ -38,7 +38,8 @@ fn sign_body(body: &Value) -> SignedChange {
 
 /// Returns a valid change, and one that only a later release would consider authorized.
 pub fn list_later_changes(state: &ClusterState) -> [SignedChange; 2] {
-    let unapproved = SignedChange::from_body(sign_unknown_content(state, ["98.0.0", FIRST]).body);
+    let unapproved =
+        SignedChange::from_body(sign_unknown_content(state, ["98.0.0", FIRST]).body.into());
     [sign_unknown_content(state, [LATER, FIRST]), unapproved]
 }
 

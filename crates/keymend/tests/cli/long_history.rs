@@ -1,5 +1,6 @@
 //! The method of the figures in `docs/scaling.md` for a long history.
 
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use keymend_admin::{Session, SessionOptions, get_unix_time_ms};
@@ -13,7 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::commits::SYNC;
 use crate::fencing::open_directory;
-use crate::support::{BINARY, TIMEOUT, Workspace};
+use crate::support::{BINARY, TIMEOUT, Workspace, check_output};
 
 const CHANGE_COUNT: u128 = 100_000;
 const NODE_ID: NodeId = NodeId(1);
@@ -77,13 +78,13 @@ async fn measure_longest_pause(
     queries.join().unwrap()
 }
 
-/// `KEYMEND_BINARY` selects another executable for the nodes.
+/// `KEYMEND_BINARY` selects another executable for the nodes and the command.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement, which takes minutes"]
 async fn measure_a_long_history() {
     let (workspace, binary) =
         (Workspace::new(), std::env::var("KEYMEND_BINARY").unwrap_or(BINARY.into()));
-    let cluster = LocalCluster::start(ClusterOptions::new(binary, workspace.get_directory(), 5))
+    let cluster = LocalCluster::start(ClusterOptions::new(&binary, workspace.get_directory(), 5))
         .await
         .unwrap();
     let node_ids = cluster.get_node_ids();
@@ -105,6 +106,17 @@ async fn measure_a_long_history() {
         cluster.restart_node(node_id).await.unwrap();
     }
     cluster.wait_until_ready(&node_ids, TIMEOUT).await.unwrap();
+
+    ClusterFile::from_state(&state).save(workspace.get_path("cluster.json")).unwrap();
+    for rate in 1..=3 {
+        let arguments = format!(
+            "layout set-rate {rate} --operator-key operator-1.key --operator-key operator-2.key"
+        );
+        let (mut command, start) = (Command::new(&binary), Instant::now());
+        command.args(arguments.split(' ')).current_dir(workspace.get_directory());
+        check_output(command.output().unwrap(), 0, &arguments);
+        println!("operator command: {:?}", start.elapsed());
+    }
 
     let options = ClientOptions { timeout: TIMEOUT, ..Default::default() };
     let session_options = SessionOptions { client_options: options.clone(), ..Default::default() };

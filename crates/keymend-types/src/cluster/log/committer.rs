@@ -150,7 +150,7 @@ impl Committer {
         let (mut effective_changes, mut is_own) = (own_changes, true);
         if let Some(lock) = &self.lock {
             is_own = lock.certificate.body == entry.body;
-            entry = SignedChange::from_body(lock.certificate.body.clone());
+            entry = SignedChange::from_body(lock.certificate.body.clone().into());
             changes.clone_from(&lock.changes);
             effective_changes.clone_from(&changes);
             effective_changes

@@ -169,8 +169,11 @@ impl ClusterState {
 
     /// Returns the entries, and the changes that they list and a rotation has omitted.
     pub fn list_log_changes(&self) -> impl Iterator<Item = &SignedChange> {
-        let digests = self.log.items.iter().filter(|digest| !self.changes.contains_key(digest));
-        digests.filter_map(|digest| self.get_portable_change(digest))
+        let find_omitted =
+            |digest| self.omitted.get(digest).filter(|_| !self.changes.contains_key(digest));
+        let digests = self.log.items.iter();
+        digests
+            .filter_map(move |digest| self.get_log_entry(digest).or_else(|| find_omitted(digest)))
     }
 
     /// Returns the valid changes and the log. Merging them elsewhere gives the same digest.

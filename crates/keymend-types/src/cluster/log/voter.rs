@@ -67,7 +67,7 @@ impl SignedChange {
         let mut bodies = BTreeSet::new();
         changes.reverse();
         changes.retain(|signed| {
-            bodies.insert((!signed.is_vote_record()).then(|| signed.body.clone()))
+            bodies.insert((!signed.is_vote_record()).then(|| *signed.body.get_hash()))
         });
         changes.reverse();
     }
