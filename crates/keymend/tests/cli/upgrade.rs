@@ -340,12 +340,11 @@ async fn kill_during_a_finalization_loses_nothing() {
             cluster.nodes.restart_node(node_id).await.unwrap();
         }
         outcomes.push(raised_count);
+        println!("after {delay:?}, {raised_count} nodes have the new format");
 
         cluster.nodes.wait_until_ready(&node_ids, TIMEOUT).await.unwrap();
         cluster.approve_change(new, 0, "cluster finalize-upgrade");
-        wait_until("every node has the new format", || {
-            cluster.list_directory_formats() == [BASE_DIRECTORY_FORMAT + 1].into()
-        });
+        assert_eq!(cluster.list_directory_formats(), [BASE_DIRECTORY_FORMAT + 1].into());
         cluster.approve_change(new, 0, "layout set-rate 7");
         workspace.write_file("key-ids", &key_ids);
         for arguments in ["cluster status --wait 5m", "key refresh --keys-from key-ids"] {
@@ -358,6 +357,5 @@ async fn kill_during_a_finalization_loses_nothing() {
         }
         delay = delay.mul_f64(1.2);
     }
-    println!("nodes with the new format at each kill: {outcomes:?}");
     assert!(outcomes.contains(&0) && outcomes.contains(&5));
 }

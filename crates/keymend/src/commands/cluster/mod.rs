@@ -117,6 +117,10 @@ async fn finalize_upgrade(context: &Context, approval: &ApprovalArguments) -> Re
             _ => return Err(error),
         };
     }
+    // After an interruption, only the cluster file may have the finalization.
+    if !approval.offline && !approval.dry_run && !approval.is_proposal() {
+        session.sync_nodes(&[] as &[PrivateKey]).await.1?;
+    }
     let text = format_args!("The cluster version is already {version}.");
     context.output.print_result(&json!({ "cluster_version": version }), text)
 }
