@@ -14,9 +14,9 @@ const SCENARIO: &str = "
     seed = 1
     duration_s = 8
     keys = { count = 30, schemes = { ed25519 = 0.2, bip340 = 0.2, ecdsa-secp256k1 = 0.6 } }
-    load = [{ operation = 'sign', rate = 100, end_s = 6, message_bytes = [32, 32] }]
+    load = [{ operation = 'sign', rate = RATE, end_s = 6, message_bytes = [32, 32] }]
     fault = [
-        { at_s = 0, action = 'slow_disk', sync_delay_ms = 10, nodes = [1, 2, 3, 4, 5] },
+        { at_s = 0, action = 'slow_disk', sync_delay_ms = DELAY, nodes = [1, 2, 3, 4, 5] },
         { at_s = 5.9, action = 'power_loss', nodes = [1, 2, 3, 4, 5] },
         { at_s = 6.1, action = 'restart', nodes = [1, 2, 3, 4, 5] },
         { at_s = 6.2, action = 'power_loss', nodes = [1, 2, 3, 4, 5] },
@@ -31,10 +31,12 @@ fn parse_lines(bytes: &[u8]) -> impl Iterator<Item = Value> {
     serde_json::Deserializer::from_slice(bytes).into_iter().map(Result::unwrap)
 }
 
-fn check_logs_after_power_loss(audit_settings: &str) {
+fn check_logs_after_power_loss(audit_settings: &str, sync_delay_ms: u32, rate: u32) {
     let directory = tempfile::tempdir().unwrap();
     let settings = format!("node_settings = {{ audit = {{ {audit_settings} }} }}");
     let scenario = format!("cluster = {{ node_count = 5, zone_count = 3, {settings} }}{SCENARIO}");
+    let scenario =
+        scenario.replace("DELAY", &sync_delay_ms.to_string()).replace("RATE", &rate.to_string());
     fs::write(directory.path().join("scenario.toml"), scenario).unwrap();
     let mut harness = create_command("keymend-harness");
     harness.args(["run", "scenario.toml", "--keep-data", "--output-dir", "."]);
@@ -71,16 +73,23 @@ fn check_logs_after_power_loss(audit_settings: &str) {
         let min_log_count = if end_ms < 6500.0 { 3 } else { 0 };
         let log_count = log_counts.get(&item["message"].to_string());
         assert!(log_count >= Some(&min_log_count), "{log_count:?} logs have {item}");
-        assert!(start_ms < 100.0 || end_ms - start_ms >= 10.0, "{item} preceded its sync");
+        let has_waited = end_ms - start_ms >= sync_delay_ms.into();
+        assert!(start_ms < 100.0 || has_waited, "{item} preceded its sync");
     }
 }
 
 #[test]
 fn received_signature_stays_in_three_logs_with_io_uring() {
-    check_logs_after_power_loss("");
+    check_logs_after_power_loss("", 10, 100);
+}
+
+/// Writes of this duration overlap.
+#[test]
+fn received_signature_stays_in_three_logs_with_several_writes_in_flight() {
+    check_logs_after_power_loss("", 3, 250);
 }
 
 #[test]
 fn received_signature_stays_in_three_logs_with_a_thread_and_rotations() {
-    check_logs_after_power_loss("use_io_uring = false, max_file_size = 60000");
+    check_logs_after_power_loss("use_io_uring = false, max_file_size = 60000", 10, 100);
 }
