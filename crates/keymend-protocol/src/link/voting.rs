@@ -76,18 +76,19 @@ pub(super) fn select_admission(context: &Context, link_id: Option<LinkId>) -> Ad
         let cell_peers = &context.links.cell_peers;
         context.is_responsive(*peer) && (cell_peers.is_empty() || cell_peers.contains(peer))
     };
-    let count_peers = |is_counted: &dyn Fn(&Link) -> bool| {
+    let have_peers_vouched = |is_counted: &dyn Fn(&Link) -> bool| {
         let links = context.links.peers.keys().filter(|peer| is_cell_peer(peer));
         links
             .filter_map(|peer| context.links.find_link(*peer))
             .filter(|link| is_counted(link))
-            .count()
+            .nth(VOUCHING_PEER_COUNT - 1)
+            .is_some()
     };
     let operator_link = Some(context.cluster.get_operator_link());
     let has_offered = |link: &Link| link.sync.has_deferred_replacement;
     let source = link_id.and_then(|link_id| context.links.links.get(&link_id));
     let is_admitted = context.keys.get_entries().list_slots(..).next().is_none()
-        || count_peers(&|link| link.sync.operator_link == operator_link) >= VOUCHING_PEER_COUNT
-        || (source.is_some_and(has_offered) && count_peers(&has_offered) >= VOUCHING_PEER_COUNT);
+        || have_peers_vouched(&|link| link.sync.operator_link == operator_link)
+        || (source.is_some_and(has_offered) && have_peers_vouched(&has_offered));
     if is_admitted { Admission::Pending } else { Admission::PendingWithoutReplacements }
 }

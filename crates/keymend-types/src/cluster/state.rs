@@ -412,7 +412,9 @@ impl ClusterState {
             self.rebuild_records();
         }
         self.records.raise_restrictions(&self.log);
-        self.records.nodes.restrict_values();
+        if !self.records.nodes.omitted.is_empty() {
+            Arc::make_mut(&mut self.records.nodes).restrict_values();
+        }
         self.records.clients.restrict_values();
     }
 

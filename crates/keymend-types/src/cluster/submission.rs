@@ -6,6 +6,7 @@
 //! file. A submission is where the second kind enters the cluster.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::{
     Admission, Change, ChangeError, ClusterState, Incarnation, MergeOutcome, Record, SignedChange,
@@ -17,7 +18,7 @@ type NewestIncarnations = BTreeMap<NodeId, (Incarnation, IncarnationDigest)>;
 /// The changes of one submission, and the incarnations that were the newest before it.
 pub(super) struct Submission<'a> {
     pub(super) changes: &'a [SignedChange],
-    pub(super) initial_incarnations: NewestIncarnations,
+    pub(super) initial_incarnations: Arc<NewestIncarnations>,
 }
 
 impl ClusterState {

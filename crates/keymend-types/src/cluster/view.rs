@@ -20,15 +20,19 @@ use super::{
 use crate::transfer::{CarriedTable, Import, RecoverySet};
 use crate::{ChangeDigest, ImportId, IncarnationDigest, KeyId, NodeId};
 
+/// A node record, with the approval that came with it.
+type NodeVersion = (NodeRecord, Option<Incarnation>);
+
+/// Each merge in a job starts with a copy, so copies share the maps that grow with the cluster.
 #[derive(Clone, Debug, Default)]
 pub(super) struct RecordView {
-    pub(super) nodes: SubjectMap<NodeId, NodeRecord, BTreeMap<NodeId, NodeRecord>>,
+    pub(super) nodes: Arc<SubjectMap<NodeId, NodeRecord, BTreeMap<NodeId, NodeRecord>>>,
     /// Every record of each node, with the approval of that node in the same change.
-    node_histories: BTreeMap<NodeId, Vec<(NodeRecord, Option<Incarnation>)>>,
-    pub(super) incarnations: BTreeMap<IncarnationDigest, Incarnation>,
-    pub(super) newest_incarnations: BTreeMap<NodeId, (Incarnation, IncarnationDigest)>,
+    node_histories: Arc<BTreeMap<NodeId, Vec<NodeVersion>>>,
+    pub(super) incarnations: Arc<BTreeMap<IncarnationDigest, Incarnation>>,
+    pub(super) newest_incarnations: Arc<BTreeMap<NodeId, (Incarnation, IncarnationDigest)>>,
     /// The latest `proposed_at_ms` under each node and incarnation number.
-    approval_times: BTreeMap<(NodeId, u64), u64>,
+    approval_times: Arc<BTreeMap<(NodeId, u64), u64>>,
     pub(super) layouts: BTreeMap<LayoutId, Arc<Placement>>,
     /// The changes that contain each of those.
     pub(super) layout_changes: BTreeMap<LayoutId, Vec<ChangeDigest>>,
@@ -112,7 +116,7 @@ impl RecordView {
                 Record::CancelImport(import_id) => drop(self.cancelled_imports.insert(import_id)),
                 Record::Layout(_) => self.has_omitted_layout |= is_omitted,
                 Record::Node(node) if is_omitted => {
-                    self.nodes.insert_record(node.node_id, node, true)
+                    Arc::make_mut(&mut self.nodes).insert_record(node.node_id, node, true)
                 }
                 Record::Node(node) => nodes.push(node),
                 Record::Incarnation(approval) if is_omitted => {
@@ -152,7 +156,10 @@ impl RecordView {
         for node in nodes {
             node_ids.insert(node.node_id);
             let approval = approvals.get(&node.node_id).copied();
-            self.node_histories.entry(node.node_id).or_default().push((node, approval));
+            Arc::make_mut(&mut self.node_histories)
+                .entry(node.node_id)
+                .or_default()
+                .push((node, approval));
         }
         node_ids.into_iter().for_each(|node_id| self.select_node_record(node_id));
         Ok(())
@@ -188,9 +195,9 @@ impl RecordView {
     fn apply_incarnation(&mut self, incarnation: Incarnation) {
         let Incarnation { node_id, number, proposed_at_ms, .. } = incarnation;
         let digest = incarnation.compute_digest();
-        keep_greater(&mut self.incarnations, digest, incarnation);
-        keep_greater(&mut self.newest_incarnations, node_id, (incarnation, digest));
-        keep_greater(&mut self.approval_times, (node_id, number), proposed_at_ms);
+        keep_greater(Arc::make_mut(&mut self.incarnations), digest, incarnation);
+        keep_greater(Arc::make_mut(&mut self.newest_incarnations), node_id, (incarnation, digest));
+        keep_greater(Arc::make_mut(&mut self.approval_times), (node_id, number), proposed_at_ms);
     }
 
     /// T7: the addresses that came with an abandoned approval are those of the abandoned host.
@@ -201,9 +208,10 @@ impl RecordView {
         let history = self.node_histories.get(&node_id).into_iter().flatten();
         let (abandoned, others): (Vec<_>, Vec<_>) =
             history.partition(|(_, approval)| approval.is_some_and(is_abandoned));
-        self.nodes.values.remove(&node_id);
+        let nodes = Arc::make_mut(&mut self.nodes);
+        nodes.values.remove(&node_id);
         for (node, _) in if others.is_empty() { abandoned } else { others } {
-            self.nodes.insert_record(node_id, node.clone(), false);
+            nodes.insert_record(node_id, node.clone(), false);
         }
     }
 
