@@ -134,7 +134,7 @@ impl Client {
             let prediction = endpoint.predict_response(now);
             unconnected.extend((!prediction.has_answered).then_some(node_id));
             has_alternative |= prediction.has_answered
-                && prediction.reachability == Reachability::Responsive
+                && prediction.reachability != Reachability::Unreachable
                 && !query.tried.contains(&node_id);
         }
         unconnected.retain(|_| has_alternative);
@@ -149,8 +149,11 @@ impl Client {
     /// Probes each holder of the key of `seed` that has not answered within `max_age`.
     pub(crate) fn probe_holders(&self, seed: Seed, max_age: Duration) {
         let view = self.shared.cluster.get_view();
+        let query = Query { seed: Some(seed), ..Query::default() };
+        let unconnected = self.postpone_new_holders(&view, query, Instant::now());
         let layouts = view.state.get_active_layouts();
-        for node_id in layouts.flat_map(|placement| placement.select_holders(seed)) {
+        let holders = layouts.flat_map(|placement| placement.select_holders(seed));
+        for node_id in holders.filter(|node_id| !unconnected.contains(node_id)) {
             view.endpoints.get(&node_id).map(|endpoint| endpoint.check_response(max_age));
         }
     }

@@ -121,3 +121,21 @@ async fn dials_the_new_holders_of_moving_keys_one_at_a_time() {
     assert_eq!(cluster.get_log()[0].0, old_holders[0]);
     assert_ne!(cluster.get_log().last().unwrap().0, old_holders[0]);
 }
+
+/// A burst of handshakes would prolong the delay, which all clients see at once.
+#[tokio::test(start_paused = true)]
+async fn delay_of_all_holders_causes_no_dial_of_all_new_holders() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client();
+    let (arguments, old_holders) = cluster.build_arguments(1, b"message");
+    let view = client.shared.cluster.get_view();
+    for holder in old_holders {
+        view.endpoints[&holder].ensure_connected().await.unwrap();
+    }
+    let layout = build_layout_without(2, &old_holders[..3]);
+    client.merge_changes(&[approve_records(view.state.get_cluster_id(), vec![layout])]);
+    cluster.set_delay(Some(Duration::from_millis(60)));
+    client.sign(arguments).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(view.endpoints.values().filter(|node| node.is_connected()).count(), 6);
+}
