@@ -1,0 +1,88 @@
+# Growth under load, and 1,000 nodes
+
+**Problem.** `scenarios/large/growth.toml` adds 48 nodes to 48 on one machine, and 133,382 requests were late.
+
+Unless a row says otherwise, a figure is one run on 22 cores of a shared Intel Xeon with IFMA, without LTO and with the stores in tmpfs. The scenario was scaled to those cores: 2,800 signatures/s
+for 26 s (18 s in two runs), keys dealt offline, and the drain at 22 s. The signing code changed between the runs, so the rows are no controlled comparison, and a collapse is partly chance.
+
+## Where the CPU went
+
+Signing needed 6.5 to 8.5 of the 22 cores. The rest, from `perf` and from frame counts by kind:
+
+| Cause | Cost | Change |
+|---|---|---|
+| Moves at the default 50 per node and second | About 15 ms each, so 36 cores. The profile is flat: 130 messages, 100 signature checks (2 ms), 15 writes | The throttle |
+| Surplus VOLEs, which three-holder fallbacks earn | 304,000 of 380,000 VOLEs, 8 GB | The throttle |
+| Catalog passes. Links to the other cell counted as missed announcements, and each step asks 47 peers | Up to 3 cores on its thread, and 35,000 frames/s | Only cell peers count. Without spare cores, a step per second |
+| The catalog's scan after a layout change | 7 core-seconds, mostly `select_holders` | `Placement::is_holder` stops at 2 higher scores in the node's zone |
+| A new holder forwarded to the 4 other new holders first | 94,529 needless forwards for 45,485 requests | The older layout comes first: 6,336 for 28,246 |
+| 128 SDK instances dialed 48 nodes at once, with requests waiting, and redialed | About 18,000 handshakes for 6,144 connections | One dial per 500 ms, while former holders forward |
+| The added nodes dialed each other from both ends, and the first 100 moves opened 1,500 links | 6 core-seconds within 2 s | First dials are spread over 50 ms per peer. A move pays one unit of its rate per missing link |
+| rustls generated a P-384 key share that no server selects | A quarter of the client's handshake | X25519 is the second group |
+| A rebuilt node lacks every key, so its peers took each unmoved key for moved, and asked 9 holders | About 100,000 queries, by calculation | A page with `may_lack_keys` opens no such task |
+| A change was pushed on all 48 links to the other cell | 5,000 frames/s for 2 s | To 6 of them |
+| ECDSA setups and seeds of the new cell | 30 core-seconds, on background threads | None: they caused no late request |
+
+**The omitted query** only discovers a missed move, and erases nothing by itself. The pages of the other 3 holders, the peer's next pull, a failed move and a retirement still cause it.
+Until then the key counts as awaiting a move, so L4 refuses the retirement. A second model reviewer read this argument.
+
+## The throttle
+
+Background threads have a low priority, and the event loop runs background work in slices. That protects a node's own signing. But over half of a move runs on event loops,
+so it competes as an equal with other processes on the same cores, including the clients. Once the cores are saturated, hedges, three-holder fallbacks and redials keep them so.
+
+| Signal | Verdict |
+|---|---|
+| Signing latency above its minimum, as in LEDBAT | The minimum depends on scheme and key, and hedges start at 20 ms. Not built |
+| Lateness of timers | 1 to 2 ms of rounding hide the range that matters. Not built |
+| The loop's mean wait for a core, from `schedstat`: chosen | 0 to 3 µs at 30% utilization, 20 to 60 at 60 to 70%, 250 to 3,000 at saturation |
+
+Every 50 ms the level rises by 1/160, or falls by up to a half while the smoothed wait exceeds 100 µs. It starts at its minimum of 1/32 after a layout change, and has no effect on a node that has not signed for 2 s.
+Wrong guess: a limit of 400 µs. The scheduler favors threads that sleep, so the loops saw only 300 µs while the load generator starved.
+
+Not built: a duty cycle for all background slices in the driver, which needs no call sites. 96 nodes would need about 2% each, which stalls rebuilds and lets queries time out.
+
+**Cost.** Where other programs keep the cores busy for good, moves run at 2 per node and second under signing load, and no surplus VOLEs are computed. The reserve is not throttled, and neither are repairs and setups.
+The throttle has not run on separate machines.
+
+## Runs
+
+| State | Late or failed | Where |
+|---|---|---|
+| Before | 71,983 of 72,918 | From the addition on |
+| Throttle at 400 µs, order of forwards | 36,612 of 50,474 | From the SDKs' update on |
+| 150 µs, paced SDK dials, only cell peers hurry the catalog | 1,856 of 50,474; 3,422 of 44,805 | The replacement |
+| 100 µs, no query per unmoved key | 65,485 of 72,918, with 15 s of steal time | From the addition on |
+| Spread dials, no P-384 | 34,643 | From the first moves to 17 s |
+| A catalog step per second | 2,484 | The first moves |
+| Moves pay for links, and start at different times | 459, at most 462 ms | The replacement: a delay of 10 ms still made each SDK dial all new holders |
+| No such dial, shared node maps | 10,804, with 6 s of steal time | 1 at the replacement. A stall at the drain moved ECDSA to three holders, whose pools then took 7 cores |
+
+In the last run, the audit logs had 33,558 dealings for 33,159 keys. Half of the keys and the drained node's part of the rest are 33,125.
+
+The unscaled scenario ran twice with the changes of the row of 459, but with the earlier SDK and arithmetic, on an otherwise idle AMD EPYC with 32 cores and without IFMA. No request was late until the replacement at 13 s (at most 138 ms).
+Then it collapsed, with 90,953 and 91,434 late or failed.
+
+## Heartbeats
+
+Each link carried a heartbeat and an inventory summary per second, 47 packets each way per node.
+
+| Option | Verdict |
+|---|---|
+| Ticks aligned within a cell, to share wake-ups | Keeps all packets, and makes the nodes of one machine busy at once |
+| Heartbeats only on idle links | No gain when idle. Under load, every last response would need an acknowledgement |
+| A period of up to 4 s, and a timeout from the first unanswered request: chosen | 12 packets per node and second. Requests have answers anyway, so they add none |
+
+An erasure needs answers of the last 5 s, which bounds the period. A silent peer without requests is noticed after up to 5.5 s instead of 2.5 s.
+
+Two idle clusters of 48 nodes ran side by side on 5 cores, with the harness's scrapes. In three windows of 10 s, a node used 6.3, 7.3 and 7.2 ms per second before, and 3.6, 4.6 and 4.5 after, with 2.3 times fewer TCP segments.
+**That misses the goal of a several-fold cut.** A catalog pass every 10 s now has almost as many packets as the heartbeats, and the tick, the status log and the scrub are unchanged.
+
+## 1,000 nodes
+
+`large/thousand-nodes-mix.toml` on that EPYC, one run, in about 50 GB: 5,703 µs per signature with all its faults, against 5,487 in `large/one-cell-mix.toml`.
+39,511 of 119,809 requests were late, by up to 2.5 s: in the first 3 s of the load, for a cause that was not examined, and for 3 to 4 s after each operator change. The changes took 2.8 and 1.8 s.
+Between them the median was 3 to 4 ms.
+
+With 500 nodes, the first change cost each node about 11 ms. That entry lists the whole history, so each node parses and stores it again. Each received copy of a change also cloned and freed five maps with an entry per node;
+copies of the state now share them.
