@@ -425,6 +425,7 @@ impl Node {
     /// R8: passes on what earlier processes have stored. A driver calls this before any input.
     pub fn load_store_history(&mut self, history: crate::reconcile::StoreHistory) {
         self.reconciler.load_store_history(history);
+        self.reconciler.plan_repeated_pass(&self.context);
     }
 
     /// T3: the cluster state of [`Self::new`] may not be durable. Until a write succeeds, the node

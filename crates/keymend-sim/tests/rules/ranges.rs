@@ -305,6 +305,30 @@ fn keys_of_a_helper_that_is_dismissed_repeatedly_stay_in_the_pass() {
     assert!(*lost_count.borrow() > 4, "the helper was dismissed only once");
 }
 
+/// With a holder down, its keys go first, so the first process leaves holes below its highest key.
+#[test]
+fn restarted_pass_repeats_its_first_part_only_if_that_has_many_holes() {
+    for (down_node, max_repeated_count) in [(None, 100), (Some(HELPER), 600)] {
+        let mut rebuild = create_large_rebuild(9, 1800);
+        down_node.into_iter().for_each(|node_id| rebuild.cluster.cut_power(node_id));
+        let responses = record_range_responses(&mut rebuild.cluster);
+        start_rebuild(&mut rebuild, 350);
+        rebuild.cluster.restart_node(REQUESTER);
+        let stored_count = rebuild.cluster.get_disk(REQUESTER).entries.len();
+        let is_complete = |cluster: &Cluster| get_recovery(cluster, REQUESTER).is_complete;
+        assert!(rebuild.cluster.run_until(10 * SECOND, is_complete));
+        assert_eq!(list_all_shares(&rebuild.cluster), rebuild.shares);
+        let events = rebuild.cluster.get_audit_events(REQUESTER).iter();
+        let single_count =
+            events.filter(|event| matches!(event, AuditEvent::Repaired { .. })).count();
+        let sent_count = responses.borrow().iter().map(|(_, count)| count).sum::<usize>() / 3;
+        assert!(
+            single_count < 64 && sent_count < rebuild.shares.len() + max_repeated_count,
+            "{stored_count} stored, {single_count} single repairs, {sent_count} keys in ranges"
+        );
+    }
+}
+
 /// A bucket has about 12 keys here, and a part 1.
 #[test]
 fn pull_lists_only_the_differing_parts_of_large_buckets() {

@@ -26,6 +26,8 @@ use crate::{Context, Instant, KeyId, NodeId};
 
 /// A store is incomplete if this many keys would be expected above its highest one.
 const MIN_MISSING_KEY_COUNT: u64 = 20;
+/// A range repairs about this many keys in the time of one single repair.
+const RANGE_KEYS_PER_SINGLE_REPAIR: usize = 8;
 /// The pulls follow the pass in steps of at least this many buckets and this much time.
 const PULL_STEP: (u8, Duration) = (16, Duration::from_millis(100));
 /// P6: limits the wait for helpers that [`crate::Limits::single_repair_time`] permits, since
@@ -48,6 +50,8 @@ pub(super) struct RangePass {
     finished_bucket: u8,
     pulled_at: Instant,
     checker: Option<Arc<RangeChecker>>,
+    /// The prefix of the highest key of an earlier pass, until the counts show what it has left out.
+    resumed_prefix: Option<u32>,
 }
 
 struct OpenRange {
@@ -63,7 +67,41 @@ struct OpenRange {
     responses: Vec<(NodeId, RangeBody)>,
 }
 
+/// Returns the first 4 bytes of the highest stored key ID.
+fn find_last_prefix(context: &Context) -> u32 {
+    let last_slot = context.keys.get_entries().list_slots(..).last();
+    let key_id = last_slot.map_or(KeyId::MIN, |slot| slot.key_id);
+    u32::from_be_bytes(*key_id.0.first_chunk().expect("a key ID has 40 bytes"))
+}
+
 impl RangePass {
+    fn new(context: &Context, first: u32) -> Self {
+        Self {
+            plan: Plan::new(first),
+            gaps: Gaps::default(),
+            helpers: Helpers::default(),
+            open: BTreeMap::new(),
+            progressed_at: context.get_now(),
+            majority_delay: Duration::ZERO,
+            is_stalled: false,
+            finished_bucket: 0,
+            pulled_at: context.get_now(),
+            checker: None,
+            resumed_prefix: None,
+        }
+    }
+
+    /// Continues after an earlier pass, unless that has left out too many keys for single repairs.
+    fn skip_filled_part(&mut self, context: &Context) {
+        let Some(prefix) = self.resumed_prefix.take() else { return };
+        let key_count = self.helpers.estimate_key_count(context) as u128;
+        let expected_count = ((key_count * u128::from(prefix)) >> u32::BITS) as usize;
+        let missing_count = expected_count.saturating_sub(context.keys.count_held());
+        if missing_count * RANGE_KEYS_PER_SINGLE_REPAIR < expected_count {
+            self.plan = Plan::new(prefix);
+        }
+    }
+
     pub(super) fn has_started(&self) -> bool {
         self.helpers.joined_at.is_some()
     }
@@ -82,23 +120,20 @@ impl RangePass {
 impl Reconciler {
     /// Plans a pass if the store is blank, or if an earlier pass has filled only its first part.
     pub(crate) fn plan_range_pass(&mut self, context: &Context) {
-        let last_key =
-            context.keys.get_entries().list_slots(..).last().map_or(KeyId::MIN, |slot| slot.key_id);
-        let first = u32::from_be_bytes(*last_key.0.first_chunk().expect("a key ID has 40 bytes"));
-        let held_count = context.keys.count_held() as u64;
+        let (first, held_count) = (find_last_prefix(context), context.keys.count_held() as u64);
         if held_count * u64::from(u32::MAX - first) >= MIN_MISSING_KEY_COUNT * u64::from(first) {
-            self.range_pass = Some(RangePass {
-                plan: Plan::new(first),
-                gaps: Gaps::default(),
-                helpers: Helpers::default(),
-                open: BTreeMap::new(),
-                progressed_at: context.get_now(),
-                majority_delay: Duration::ZERO,
-                is_stalled: false,
-                finished_bucket: 0,
-                pulled_at: context.get_now(),
-                checker: None,
-            });
+            self.range_pass = Some(RangePass::new(context, first));
+        }
+    }
+
+    /// Plans a pass over all keys for an unfinished replacement. Its earlier pass can have taken the
+    /// keys of an absent holder first, so that the highest key says nothing about the others.
+    pub(crate) fn plan_repeated_pass(&mut self, context: &Context) {
+        if !self.has_had_all_shares(context)
+            && context.keys.count_held() > context.limits.range_keys
+        {
+            let resumed_prefix = Some(find_last_prefix(context));
+            self.range_pass = Some(RangePass { resumed_prefix, ..RangePass::new(context, 0) });
         }
     }
 
@@ -157,7 +192,7 @@ impl Reconciler {
 
     /// Requests the ranges that the windows admit, lets the pulls follow, and ends the pass.
     pub(super) fn advance_range_pass(&mut self, context: &mut Context) {
-        let Some(pass) = &self.range_pass else { return };
+        let Some(pass) = &mut self.range_pass else { return };
         let Some(joined_at) = pass.helpers.joined_at else { return };
         let (now, ready) = (context.get_now(), Vec::from_iter(pass.helpers.list_ready(context)));
         let has_helpers = are_enough(context, ready.len());
@@ -169,6 +204,7 @@ impl Reconciler {
         let can_gain_helpers = !pass.helpers.have_all_answered(context)
             && now - joined_at.max(pass.progressed_at) < ANSWER_TIMEOUT.max(fallback_time);
         if has_helpers && !pass.helpers.are_joining(context) {
+            pass.skip_filled_part(context);
             self.plan_gaps(context, &ready);
             while self.request_range(context, &ready).is_some() {}
         }
