@@ -80,6 +80,9 @@ That run was not repeated, so its cause is not established. Reading showed four 
 | One missing key made each peer list its bucket of up to 3,300 keys, in 9 round trips. One in each bucket would take 80 s | A large bucket is compared in parts |
 | A gap grew from a holder's first absence to its last, and both holders of a pair fetched it | A gap belongs to adjacent ranges with one set of absent holders, and the first to return takes it |
 
+A pass that takes an absent holder's keys first leaves holes below its highest key, and a restart left all those to single repairs. An unfinished replacement now
+compares its keys with the helpers' counts, and starts again at the lowest key if over an eighth are missing. An old backup with many holes is still repaired key by key.
+
 One more came from a run. A throttled helper joined 90 ms late, so its 80% of the keys went first. The pulls, and so all reports, waited for the other 20%:
 400,000 shares were stored after 5.5 s and reported after 9.2 to 9.5 s. Spans without an absent holder now advance together.
 
@@ -92,7 +95,7 @@ The scenario now passes in two halves, which a time limit of the measurement req
 | A helper loses 5% of its packets | 11.6 | 0 of 31,530; 292 ms | 1,393 MB |
 | A helper's syncs stall | 14.6 | the same run | |
 
-These times end when the harness has read the last report. It reads at most about 90,000 per second, which adds up to 2 s.
+The lossy helper loses its packets on the way to the proxy that delays them, so TCP recovers faster than across 30 ms. These times end when the harness has read the last report. It reads at most about 90,000 per second, which adds up to 2 s.
 
 For many holder sets, `gray-failures/large-rebuilds.toml` ran once with 48 nodes of 100,000 shares on those 22 cores. The rebuilds took 4.2, 2.4, 1.9 and 2.1 s,
 none of 66,189 requests was late, and the peak RSS was 254 MB.
