@@ -87,7 +87,7 @@ impl EntryMap {
             Err(index) => {
                 // Doubling would leave a third of the memory unused.
                 if slots.len() == slots.capacity() {
-                    slots.reserve_exact(slots.len() / 4 + 1);
+                    slots.reserve_exact(slots.len() / 8 + 1);
                 }
                 slots.insert(index, slot);
             }

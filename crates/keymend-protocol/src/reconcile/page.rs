@@ -7,12 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use super::inventory::BUCKET_COUNT;
 use super::parts::{EqualParts, PartDigests, compare_parts, divide_buckets, is_in_equal_part};
-use super::{KeySet, ReconcileMessage, Reconciler, RecoveryResult, VersionList};
+use super::{ReconcileMessage, Reconciler, RecoveryResult, VersionList};
 use crate::backlog::is_misplaced;
 use crate::cluster::Placement;
 use crate::entry_map::{EntryMap, Slot};
 use crate::key::{Stage, VersionId};
 use crate::{BootId, Context, KeyId, Limits, NodeId};
+
+/// A comparison examines this many entries in the time in which a page lists one.
+const COMPARED_KEYS_PER_SCANNED_KEY: usize = 4;
 
 /// Asks for a peer's keys from `start` up to `end_bucket`. The page can end earlier.
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,8 +66,9 @@ pub struct InventoryPage {
 /// The result of [`InventoryPage::compare_keys`].
 #[derive(Default)]
 pub(crate) struct PageComparison {
-    /// The keys that the peer lacks.
-    pub(super) missing_keys: KeySet,
+    /// The keys that the peer lacks, in ascending order. The event loop copies them, because each
+    /// worker's allocator arena would keep the memory of a long-lived set after its use.
+    pub(super) missing_keys: Vec<KeyId>,
     /// Those whose holders differ in the newest layout.
     pub(super) misplaced_key_ids: Vec<KeyId>,
     /// For the request of the next page.
@@ -137,6 +141,17 @@ impl InventoryPage {
         (self.keys, self.next) = (keys, next);
     }
 
+    /// R9: ends the page where it covers too many of the `entries` for one job, as that of a blank peer
+    /// does. The result is a page that its sender could have sent.
+    pub(super) fn limit_range(&mut self, entries: &EntryMap, limits: &Limits) {
+        let max_count = COMPARED_KEYS_PER_SCANNED_KEY * limits.inventory_scanned_keys;
+        let end = self.list_slots(entries).nth(max_count).map(|slot| slot.key_id);
+        if let Some(end) = end {
+            self.keys.retain(|(key_id, _)| *key_id < end);
+            self.next = Some(end);
+        }
+    }
+
     /// Compares the page of `peer` with this node's `entries`.
     pub(super) fn compare_keys(
         &self,
@@ -158,9 +173,7 @@ impl InventoryPage {
         });
         PageComparison {
             part_digests: part_digests.unwrap_or_default(),
-            missing_keys: KeySet::from_sorted(&Vec::from_iter(
-                slots.iter().map(|slot| slot.key_id),
-            )),
+            missing_keys: slots.iter().map(|slot| slot.key_id).collect(),
             misplaced_key_ids: slots.iter().filter(needs_move).map(|slot| slot.key_id).collect(),
         }
     }

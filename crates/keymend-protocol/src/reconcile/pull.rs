@@ -9,7 +9,8 @@ use super::parts::PartDigests;
 use super::queue::Source;
 use super::view::MAX_VIEW_VERSIONS;
 use super::{
-    ANSWER_TIMEOUT, InventoryPage, InventoryRequest, ReconcileMessage, Reconciler, RecoveryResult,
+    ANSWER_TIMEOUT, InventoryPage, InventoryRequest, KeySet, ReconcileMessage, Reconciler,
+    RecoveryResult,
 };
 use crate::flow::RequestStamp;
 use crate::{Context, Instant, KeyId, NodeId, Priority};
@@ -160,6 +161,8 @@ impl Reconciler {
         match page.take_snapshot(context.keys.get_entries()) {
             None => self.accept_page(context, peer, page, PageComparison::default()),
             Some(entries) => context.start_job(Priority::Background, move || {
+                let mut page = page;
+                page.limit_range(&entries, &limits);
                 let comparison =
                     page.compare_keys(&entries, peer, newest_layout.as_deref(), &limits);
                 RecoveryResult::ComparedPage(peer, page, comparison)
@@ -202,7 +205,8 @@ impl Reconciler {
         inventory.may_lack_keys = may_lack_keys;
         inventory.update_completion(context, page.has_completed, page.layout_tag);
         inventory.has_complete_inventory = page.has_complete_inventory;
-        Arc::make_mut(&mut inventory.missing_keys).replace_range(range, comparison.missing_keys);
+        let missing_keys = KeySet::from_sorted(&comparison.missing_keys);
+        Arc::make_mut(&mut inventory.missing_keys).replace_range(range, missing_keys);
         let claims = claims.combine_claims(inventory.get_latest_claims(), bool::min);
         if next.is_none() {
             inventory.record_comparison(claims);
