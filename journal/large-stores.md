@@ -97,6 +97,11 @@ The scenario now passes in two halves, which a time limit of the measurement req
 
 The lossy helper loses its packets on the way to the proxy that delays them, so TCP recovers faster than across 30 ms. These times end when the harness has read the last report. It reads at most about 90,000 per second, which adds up to 2 s.
 
+The whole scenario then passed once on 32 EPYC cores without IFMA, on ext4, with thin LTO and 0.5 s of steal time: 15.1, 14.7, 13.6 and 14.0 s, and none of 62,583 requests was late.
+**But the peak RSS was 1,530 MB.** A helper grew by about 60 MB with each rebuild: 25 for the keys that its audit budget remembers for a day, and 33 for the list of
+the blank peer's missing keys. That list was freed, but each worker has an allocator arena of its own, which kept it. Now a job compares at most 32,768 keys, and the event loop copies the result.
+The four rebuilds, compressed into 84 s on the 22 cores and without the harness's checks, then peaked at 1,404 MB in one run. The earlier code was not run in that setup.
+
 For many holder sets, `gray-failures/large-rebuilds.toml` ran once with 48 nodes of 100,000 shares on those 22 cores. The rebuilds took 4.2, 2.4, 1.9 and 2.1 s,
 none of 66,189 requests was late, and the peak RSS was 254 MB.
 
@@ -113,5 +118,6 @@ So an equal part shows that the peer, at the page's snapshot, had exactly versio
 
 - That set depends on no layout and no process. The digests serve only the request that directly follows their page, and are dropped if the pull was replaced meanwhile.
 - A version that the requester drops during that job is like one dropped between a bucket's digest and its answer. Its sums change, so the next summary starts a pull.
+- A requester that ends a page early drops the keys beyond that end, and requests them again. The peer could have sent that page.
 - A part without a well-formed digest is listed in full. A corrupt peer could already omit any key.
 - The pass only delays the pulls, and concludes nothing. A helper's list of a recovering peer's missing keys can be older than before, but only if it is long, and then it counts too few holders.
