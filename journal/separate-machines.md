@@ -12,4 +12,47 @@ The smallest cluster that answers them is the brief's: 48 machines with 2 cores,
 
 4. Both halves of `million-shares` pass with 6 nodes. One machine cannot hold 48 such nodes, each with the catalog of 10 million keys. Does a rebuild take at most 20 s there, without a late request?
 
-That needs 48 machines with 4 cores, and 4 with 8 for the creations and the load.
+That needs 48 machines with 4 cores, and 4 with 6 for the creations and the load.
+
+## The brief's cluster at e684eb1b
+
+One run of 200 s at 4,000/s, on EPYC machines without AVX-512, whose hosts withheld a median of 0.12 cores. Their traffic passes through tunnels that use more CPU than the nodes.
+The earlier column is one run of 35302c95 on such machines.
+
+| Fault | Late or failed at 35302c95 | At e684eb1b | Maximum, ms |
+|---|---|---|---|
+| None; the median fell from 20 to 24 ms to 10 to 12 | 18 | 0 | 152 |
+| A holder of the hottest key is destroyed, and rebuilt in 0.8 s | 15 | 0 | 155 |
+| It loses 10% of its packets | 87 | 0 | 262 |
+| A zone is 150 ms slow | 8,120 | **282** | 563 |
+| A zone loses 3% of its packets | 5 | 0 | 206 |
+| A zone's disks have 50 IOPS | 9 | 0 | 182 |
+| A zone is cut off for 22 s | 4,242 | 0 | 270 |
+| A zone is destroyed, and rebuilt in 0.6 to 1.0 s | 5,530 | 0 | 241 |
+
+We guessed that the 500 MB/s of three-holder signatures queued on the hot links. That was wrong: every late request had one holder in common, whose host withheld 0.64 cores.
+Those keys had 2 slow holders and a stalling third one. The planner also predicted 225 ms for five holders, which took 303, because it ignored that two slow holders are in series.
+
+| Ramp, one run each | First late request, per second | Target | Then |
+|---|---|---|---|
+| All nodes | 21,890 | 40,000 | The machines use 1.6 of 2 cores, half of it outside the nodes, at 1,500 µs of node CPU per signature |
+| A zone is cut off | 7,070 | 10,000 | They send 700 MB/s in total |
+
+Even with free tunnels, 96 cores allow 64,000/s at that cost; with them, about 32,000. Past either peak, the p99 jumps to 5.5 s while the median is below 200 ms.
+
+## The large cluster at 7cac30c3
+
+One run of 300 s of `scenarios/separate/ten-million-keys.toml`, with IFMA and 30 ms between the zones. The median was 50 ms. All 4,163,446 rebuilt shares were equal, and no signature failed.
+
+| Beside the rebuild of 1.04 million shares | Rebuild, s | Late |
+|---|---|---|
+| Its zone is cut off 3 times for 1.5 s, from the clients too | **54.5** | **8,211**, up to 2.6 s |
+| A helper runs for 10 of every 100 ms | 13.1 | **2** |
+| A helper loses 5% of its packets | 10.7 | 0 |
+| A helper's file system is frozen for 30 s | 12.6 | 0 |
+
+The scaled scenario passes its flapping zone in 15 s, so it lacks something: its cuts last 1 s, and it has 4 helpers instead of 47. One of the 4 load machines had about 93% of the late requests. Neither cause is known.
+
+- A restarted node served after 3.5 s. The largest node had 1,580 MB, before a later fix for repeated rebuilds.
+- Creating the keys took 1,346 s. The rate fell from 12,000/s to 3,500/s while one host withheld 62% of its cores; every creation needs all 5 holders.
+- **`key list` was unavailable afterwards.** The 4 replacements and the restarted node had not compared their catalogs after 4 to 8 minutes. The scaled scenario never lists, so only this run showed it.
