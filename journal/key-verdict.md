@@ -50,6 +50,9 @@ The first version accepted that: it omitted the key, and a listing of another na
 One such answer bars all partial scans, so the listing fails as it did before them. Ignoring only that node's scan was not enough, since 2 replacements beside it still make a page.
 The bar holds in large cells too, because nothing shows how many nodes the restore has included. Replacements alone are no evidence of a restore, and still give a page.
 
+A rebuilt node that still copies the catalog could scan with `may_overlook_keys`, so that listings survive 3 replacements in a row. That was not built: a page would then need only one holder with a
+finished round, and that one can be corrupt.
+
 ## Reads
 
 A restored node confirmed the status of its old record with the shares of the new version. It now forwards the read if only a higher version has 3 shares and a holder claims its settle certificate. It accepts only a higher version, so the loop ends.

@@ -11,7 +11,7 @@ The targets were a start within 5 s, no step of the event loop over 5 ms, and 10
 | Option | Result |
 |---|---|
 | Two copies that merge the new changes | The earlier design, now deleted. A rotation still copied everything, and a job could not get a copy of its own |
-| Persistent maps for the tables that grow | Built, with `rpds`; `imbl` has another licence. A copy no longer depends on the history |
+| Persistent maps for the tables that grow | Built, at first with `rpds`; `imbl` has another licence. A copy no longer depends on the history |
 | A long merge runs in a job on a copy, which the node adopts if its digest is unchanged | Built. The vote record stays with the node. After 3 outdated jobs the event loop merges itself, so freezes cannot starve a rotation |
 | Every merge runs in a job | Not built. Peers' messages wait for a merge, and one entry is quick |
 | Verify the stored state on all cores | Not built: 17 s of CPU stay over 4 s on 4 cores |
@@ -32,14 +32,37 @@ One busy Ice Lake machine, optimized builds without LTO. The changes were not ti
 
 `scenarios/brief-operator-changes.toml` passed 3 runs of 3 at e5dd2b89, on an idle 32-core EPYC: maxima of 42, 63 and 42 ms.
 
+## Commands
+
+A command verified 400,000 signatures one by one when it read its cluster file, and again for each of up to 3 updates, while it held the file's lock.
+
+| Option | Result |
+|---|---|
+| A stored record that a file is verified | Rejected. Whoever copies or forges that record skips the check |
+| A flag with which a merge assumes valid signatures | Rejected. Commands merge the same changes again in several places, and each would need it |
+| A change's text keeps its hash, its header and the tags of its valid signatures, which batches verify on all cores | Built. Clones share them, and no rule changes. A failed batch records nothing. A model tester read the change |
+| An update verifies nothing if the file has only changes of the writer's state | Built. It no longer reports a damaged signature in the file's copy of such a change; the next load does |
+| Chunks of B-trees instead of the red-black trees of `rpds` | Built. Those missed the cache twice on each of 17 levels |
+
+`layout set-rate` and a node's restart on 4 reserved cores of a busy Ice Lake machine, with all files in memory, in builds without LTO, alternately:
+
+| | 00e46ed1 | 83d756b4 with these changes |
+|---|---|---|
+| Command, s | 56.9, 54.5, 51.4 | 11.4, 12.7, 11.1 |
+| Start until the node listens, s | 7.6, 6.8, 6.7 | 5.6, 5.8, 6.1 |
+| Its peak memory, MB | 562 | 624 |
+
+Before the B-trees and two removed lookups, one `client enroll` took 20.8 CPU seconds, and a start 7.7 to 8.4, both on contended cores. The other changes were not timed separately.
+In that command's profile the signatures had 12%, the 3 updates 29%, the replay 20% and the copies of the history for its checks 18%. Each update still parses and rewrites 189 MB of JSON.
+Reading and hashing the file once would take 0.5 s, and that needs a file format to which a command can append.
+
 ## What is missed
 
-- **The start.** Its 11 s of CPU are about a third lookups in the persistent trees, which miss the cache, and much of the rest is JSON: 355 MB, whose bodies are parsed several times.
-  Reading and hashing those bytes would take under 1 s. Reaching that needs a stored snapshot of the records instead of a replay.
+- **The start** misses 5 s by up to 1.1 s. Before the B-trees, the replay had 61% of its profile, parsing the stored state 14% and the cluster file 13%: 355 MB of JSON on one thread.
+  Parsing that file beside the replay could save about 1 s; it was not built. Reading and hashing those bytes would take under 1 s. Reaching that needs a stored snapshot of the records instead of a replay.
 - **A rotation** of serving nodes still delays a query by 21 to 37 ms. The event loop copies, zeroes, encrypts and encodes its 3.5 MB for votes and peers.
 - **A rotation that omits a change** derives all records again. That is in the job, but the profile shows about 100 ms of glibc's `malloc_consolidate` on the event loop,
   probably from freeing the old records. A node that does not serve also parses the rotation there. The first merge of a fork derives all records on the event loop.
-- **Commands and SDKs** verify their whole cluster file when they read it and when they update it. An offline rotation took 77 s.
 
 ## Wrong guesses
 

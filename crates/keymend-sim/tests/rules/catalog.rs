@@ -5,6 +5,7 @@ use keymend_protocol::api::{ErrorCode, KeyState, Operation, Response};
 use keymend_protocol::catalog::{CatalogTable, Row};
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::key::{CertifiedRecord, KeyRecord};
+use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::{Alarm, KeyId, NodeId};
@@ -279,6 +280,32 @@ fn first_listing_has_a_key_that_was_restored_to_a_retired_layout_in_cells_of_twe
             .iter()
             .all(|id| is_recovered(*id) && !list_shares(cluster, *id, key.key_id).is_empty())
     });
+}
+
+/// The limit of K3 and T3: the backups know only a cell of 5, and cannot wait for one peer's changes for ever.
+#[test]
+fn restored_majority_of_an_earlier_cell_omits_a_key_until_it_has_merged() {
+    for restored_count in [2, 3] {
+        let (mut cluster, _, _, original) = start_with_key(5);
+        cluster.run_for(SPREAD_TIME);
+        let backups = take_backups(&cluster, &original);
+        let added = [(); 6].map(|()| cluster.add_node());
+        cluster.change_layout(&added, &[]);
+        cluster.wait_until("the key has moved", can_retire);
+        cluster.retire_old_layouts();
+        cluster.run_for(SPREAD_TIME);
+        let key_id = create_named_key(&mut cluster).record.key_id;
+        cluster.run_for(SPREAD_TIME);
+        drop_messages(&mut cluster, |_, _, message| {
+            matches!(message, Message::Link(LinkMessage::Changes { .. }))
+        });
+        restore_nodes(&mut cluster, &backups, &original[..restored_count]);
+        cluster.run_for(10 * SECOND);
+        assert_eq!(is_omitted(&mut cluster, original[0], key_id), restored_count == 3);
+        cluster.clear_frame_hook();
+        cluster.run_for(2 * SECOND);
+        assert_key_remembered(&mut cluster, original[0], key_id);
+    }
 }
 
 #[test]
