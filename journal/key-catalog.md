@@ -111,3 +111,13 @@ Not measured: 48 nodes under signing load with creations, and a large rebuild ag
 | A model review: a step ended 50 ms after any majority, so one corrupt member of it could split every prefix and make the round endless | Steps wait for all peers once a pass descends deeper than 10 million rows need, or a row is undetermined |
 | 1 of 28,000 seeds: a corrupt node in a bare majority left about 200 empty prefixes in a background pass, which took a second each | The step after an empty prefix follows at once |
 | Another: the disks of 3 holders were full when they wrote their row. "A pass finds it again" was wrong, because no 3 nodes had it | A failed write causes another scan of the node's entries. The first guess, a slow pass with tiny pages, was a separate bug |
+
+## A round with 10 million rows is bound by its round trips
+
+On 48 machines 30 ms apart, with 200 creations/s, 4 replacements and a restarted node had not finished their rounds after 5 minutes, and listings failed. This is open. The cause is from reading and calculation, not from a profile.
+
+A pass has one open step. A copy needs 20,000 pages of 512 rows, each with a fetch and a vote: 20 minutes at 30 ms. A restarted node lacks about 1,000 scattered rows. Each is split down
+to 16 rows, which takes about 5 steps of 30 to 80 ms, so 150 to 400 s in all. Rows whose announcements are under way add further differences.
+
+Each step decides from its own answers (K3), so steps for disjoint prefixes could be open at once. With 32 of them, the copy would need about 40 s of round trips, and the restart 5 to 13 s.
+A peer now answers one request per node at a time, so both sides must change.
