@@ -8,8 +8,9 @@ use tokio::time::{Instant, timeout_at};
 
 /// How long a dial whose TCP handshake has no answer delays the next. It is below the interval of redials.
 const CONNECT_DELAY: Duration = Duration::from_millis(250);
-/// The same once the node's host has answered, for each such dial.
-const HANDSHAKE_DELAY: Duration = Duration::from_secs(1);
+/// The same once the node's host has answered, for each such dial. The handshakes of thousands of
+/// clients take that long, and a second dial would only lengthen their queue.
+const HANDSHAKE_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct DialGate {
@@ -91,7 +92,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn dials_slow_down_only_while_the_host_accepts_them() {
         for (is_connected, expected_ms) in
-            [(false, [0, 250, 500, 750]), (true, [0, 1000, 3000, 6000])]
+            [(false, [0, 250, 500, 750]), (true, [0, 3000, 9000, 18_000])]
         {
             let (gate, start, mut dials) = (DialGate::default(), Instant::now(), Vec::new());
             for expected_ms in expected_ms {

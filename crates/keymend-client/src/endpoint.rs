@@ -434,9 +434,8 @@ impl Endpoint {
         health.used_connections.retain(|used| used.strong_count() > 0);
         health.used_connections.push(Arc::downgrade(&connection));
         health.record_round_trip(connection.round_trip);
-        // A node that needs a second connection may have restarted. Its next response tells.
-        let is_reconnection = health.last_answer.is_some();
-        health.record_answer(is_reconnection);
+        let is_warming_up = health.min_warm_up_end.is_some();
+        health.record_answer(is_warming_up);
         health.record_response_time(connection.handshake_duration - connection.round_trip);
         self.probe_progress.notify_waiters();
         dial.record_success();
@@ -565,6 +564,18 @@ mod tests {
         let is_avoided = || endpoint.predict_response(Instant::now()).is_warming_up;
         assert!(is_avoided());
         wait_until(async || !is_avoided()).await;
+    }
+
+    /// S5: a probe is anonymous, so a flood can delay it while signed requests go on.
+    #[tokio::test(start_paused = true)]
+    async fn prompt_response_overrides_an_unanswered_probe() {
+        let mut health = Health::default();
+        health.record_round_trip(Duration::from_millis(2));
+        health.response_time.record_request(Instant::now());
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(health.predict_response(Instant::now()).get_delay().as_millis(), 98);
+        health.record_response(&HttpResponse::default(), Duration::from_millis(2));
+        assert_eq!(health.predict_response(Instant::now()).get_delay(), Duration::ZERO);
     }
 
     /// S6: a holder that is warming up is idle, so it answers promptly while the others stall.

@@ -198,10 +198,7 @@ impl<'a> Dispatch<'a> {
         let wait = if self.is_uploading(best, now) {
             interval
         } else if self.timer.is_hedged {
-            // The next check sends a probe when it is due, and not up to one `interval` later.
-            let probe_waits = nodes.iter().map(|node| interval.saturating_sub(node.answer_age));
-            let probe_wait = probe_waits.filter(|wait| !wait.is_zero()).min().unwrap_or(interval);
-            self.hedge_attempts(&nodes, now).min(probe_wait)
+            self.hedge_attempts(&nodes, now).min(interval)
         } else {
             if best == Reachability::Unreachable {
                 self.results.clear();

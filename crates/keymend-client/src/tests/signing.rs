@@ -75,6 +75,22 @@ async fn sends_no_hedge_during_a_short_stall_of_all_nodes() {
     }
 }
 
+/// S6: any other node would forward to the same holders.
+#[tokio::test(start_paused = true)]
+async fn sends_new_calls_to_holders_that_are_briefly_silent() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    let (arguments, holders) = cluster.build_arguments(1, b"message");
+    cluster.shared.set_paused(holders.to_vec());
+    client.probe_holders(arguments.key_id.get_seed(), Duration::ZERO);
+    sleep(Duration::from_millis(60)).await;
+    let query =
+        crate::routing::Query { seed: Some(arguments.key_id.get_seed()), ..Default::default() };
+    let route = client.select_route(&client.shared.cluster.get_view(), query, Instant::now());
+    assert!(holders.contains(&route.unwrap().endpoint.node_id));
+}
+
 /// S5: the calls are sequential, so no in-flight count distinguishes the holders.
 #[tokio::test(start_paused = true)]
 async fn avoids_two_holders_only_while_they_are_slow() {
