@@ -112,12 +112,16 @@ fn no_call_is_late_beside_a_cut_zone() {
 }
 
 /// The zone answers every probe of the client.
-#[test]
-fn no_call_is_late_beside_a_zone_that_is_cut_from_its_peers_only() {
-    check_latencies(|simulation, _, _, is_start| match is_start {
+fn set_cut_from_peers(simulation: &Simulation, _: NodeId, _: Link, is_start: bool) {
+    match is_start {
         true => simulation.get_cluster().partition_nodes(&ZONE),
         false => simulation.get_cluster().heal_partitions(),
-    });
+    }
+}
+
+#[test]
+fn no_call_is_late_beside_a_zone_that_is_cut_from_its_peers_only() {
+    check_latencies(set_cut_from_peers);
 }
 
 #[test]
@@ -131,12 +135,40 @@ fn no_call_is_late_beside_a_zone_that_returns_blank() {
     });
 }
 
+fn set_packet_loss(simulation: &Simulation, node_id: NodeId, link: Link, is_start: bool) {
+    let loss_probability = if is_start { 0.03 } else { 0.0 };
+    simulation.set_client_link(node_id, Link { loss_probability, ..link });
+    let faults = OutboundFaults { loss_probability, ..OutboundFaults::default() };
+    simulation.get_cluster().set_outbound_faults(node_id, faults);
+}
+
 #[test]
 fn no_call_is_late_beside_a_zone_that_loses_packets() {
-    check_latencies(|simulation, node_id, link, is_start| {
-        let loss_probability = if is_start { 0.03 } else { 0.0 };
-        simulation.set_client_link(node_id, Link { loss_probability, ..link });
-        let faults = OutboundFaults { loss_probability, ..OutboundFaults::default() };
-        simulation.get_cluster().set_outbound_faults(node_id, faults);
-    });
+    check_latencies(set_packet_loss);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Requires that no call of 4 seeds is late, with 24 ms between the zones.
+    fn check_distant_zone(set_fault: fn(&Simulation, NodeId, Link, bool)) {
+        for seed in 2..6 {
+            let latencies = measure_latencies(seed, Duration::from_millis(24), set_fault);
+            let late = latencies.iter().filter(|latency| **latency > DEFAULT_LATENCY_TARGET);
+            assert_eq!(late.count(), 0, "known issue: calls are late beside a distant zone");
+        }
+    }
+
+    /// A coordinator refuses after 150 ms of silence, and all retries then reach 3 holders at once.
+    #[test]
+    #[should_panic(expected = "known issue: calls are late beside a distant zone")]
+    fn no_call_is_late_beside_a_distant_zone_that_is_cut_from_its_peers_only() {
+        check_distant_zone(set_cut_from_peers);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: calls are late beside a distant zone")]
+    fn no_call_is_late_beside_a_distant_zone_that_loses_packets() {
+        check_distant_zone(set_packet_loss);
+    }
 }

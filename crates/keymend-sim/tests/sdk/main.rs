@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "test helpers fail by panicking")]
 
+mod batches;
 mod gray_failures;
 mod known_issues;
 mod server;

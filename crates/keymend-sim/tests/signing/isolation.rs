@@ -135,6 +135,42 @@ fn serves_other_keys_beside_an_overloaded_one() {
     }
 }
 
+/// The busy key needs the signer. Its requests resume together after each pause.
+#[test]
+fn serves_other_keys_beside_a_signer_that_pauses_repeatedly() {
+    let mut cluster =
+        Cluster::start(ClusterOptions { node_count: 9, worker_count: 1, ..Default::default() });
+    let busy_key = cluster.create_key(Scheme::EcdsaSecp256k1);
+    let [coordinator, _, paused, crashed @ ..] = busy_key.record.holders;
+    let mut keys = std::iter::repeat_with(|| cluster.create_key(Scheme::EcdsaSecp256k1));
+    let other_key = keys.find(|key| {
+        key.record.holders.contains(&coordinator) && !key.record.holders.contains(&paused)
+    });
+    let other_key = other_key.unwrap();
+    cluster.wait_until_ready();
+    cluster.run_for(Duration::from_secs(2));
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.set_job_time(node_id, JOB_TIME));
+    crashed.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    for _ in 0..3 {
+        let mut elapsed_ms = 0;
+        check_victim(
+            &mut cluster,
+            |cluster| {
+                match elapsed_ms {
+                    0 => cluster.pause_node(paused),
+                    1200 => cluster.resume_node(paused),
+                    _ if elapsed_ms % 5 == 0 => {
+                        _ = cluster.send_sign_request(coordinator, &busy_key)
+                    }
+                    _ => {}
+                }
+                elapsed_ms += 1;
+            },
+            |cluster| cluster.send_sign_request(coordinator, &other_key),
+        );
+    }
+}
+
 /// The batch takes 3 s, which exceeds the wait after which a call without a turn is refused.
 #[test]
 fn signs_every_item_of_a_long_batch_with_one_attempt() {

@@ -160,3 +160,19 @@ fn keeps_signing_on_saturated_links() {
         assert!(count >= 96, "{count} signatures by {holder_count} holders");
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The window takes the longer round trip for a queue, for as long as the key is busy.
+    #[test]
+    #[should_panic(expected = "known issue: the window stays small after the round trip rises")]
+    fn longer_round_trip_causes_no_refusal_for_a_busy_key() {
+        let mut fixture = create_fixture(Scheme::Ed25519, 5);
+        let interval = Duration::from_millis(1);
+        assert_eq!(count_failures(&mut fixture, 200, interval), 0);
+        set_round_trips(&mut fixture, Duration::from_millis(100));
+        let count = count_failures(&mut fixture, 4000, interval);
+        assert_eq!(count, 0, "known issue: the window stays small after the round trip rises");
+    }
+}

@@ -26,8 +26,8 @@ const MAX_QUEUE_WAIT: Duration = Duration::from_secs(1);
 pub(super) const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 /// The shortest delay of this many sessions is common to all groups, and not that of a slow signer.
 const COMMON_DELAY_SAMPLE_COUNT: usize = 4;
-/// Under a common load, the mean delay is about this many times that shortest one.
-const COMMON_DELAY_FACTOR: u32 = 2;
+/// The single requests beside the batches wait up to this many times as long as that shortest delay.
+const COMMON_DELAY_FACTOR: u32 = 4;
 
 /// One of the queues, each of which has a window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
