@@ -5,6 +5,7 @@ use std::time::Duration;
 use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
 use keymend_protocol::api::{AttemptHint, ErrorCode, MAX_MESSAGE_BYTES, Operation, Payload};
+use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::route::RouteMessage;
 use keymend_protocol::sign::{Refusal, SignMessage, VoleMessage};
 use keymend_sim::{Cluster, ClusterOptions, create_sign_arguments};
@@ -385,17 +386,22 @@ fn retries_for_a_key_with_two_blank_holders_start_few_attempts_until_a_third_ret
     assert!(fixture.sign_payload() < DEADLINE);
 }
 
-/// The coordinator has spare capacity, and each group of holders has only a few of the items.
-#[test]
-fn batch_over_many_groups_makes_no_single_request_late() {
+/// Returns a cluster in which only node 1 has spare capacity, and 32 of that node's keys. Each group
+/// of holders has only a few of them.
+pub fn start_cluster_with_many_groups() -> (Cluster, Vec<CertifiedRecord>) {
     let options = ClusterOptions { node_count: 12, worker_count: 1, ..Default::default() };
-    let (mut cluster, coordinator) = (Cluster::start(options), NodeId(1));
+    let mut cluster = Cluster::start(options);
     let keys = std::iter::repeat_with(|| cluster.create_key(Scheme::EcdsaSecp256k1));
-    let keys =
-        Vec::from_iter(keys.filter(|key| key.record.holders.contains(&coordinator)).take(32));
+    let keys = keys.filter(|key| key.record.holders.contains(&NodeId(1))).take(32).collect();
     cluster.wait_until_ready();
     cluster.run_for(Duration::from_secs(2));
     (2..=12).for_each(|node_id| cluster.set_job_time(NodeId(node_id), Duration::from_millis(5)));
+    (cluster, keys)
+}
+
+#[test]
+fn batch_over_many_groups_makes_no_single_request_late() {
+    let ((mut cluster, keys), coordinator) = (start_cluster_with_many_groups(), NodeId(1));
     let items = (0..=u8::MAX).flat_map(|byte| {
         let keys = keys.iter().cycle().skip(2 * usize::from(byte)).take(2);
         keys.map(move |key| Operation::Sign(create_sign_arguments(key, [byte; 32])))
