@@ -41,6 +41,19 @@ In one run each of `many-clients` on that machine, a signature cost the nodes 8.
 Afterwards, two costs per enrolled client were removed from the event loop: a map of all names in each status, and a copy of all keys at each change. The full scenario was not run again.
 A version with 12 nodes and 400 signatures/s, with an enrollment and a replacement, had no late request in one run, and a maximum of 132 ms.
 
+The full scenario then passed without a further change: 0 late in 3 runs, with maxima of 203 ms on 32 EPYC cores without IFMA, and of 39 and 87 ms on 22 Ice Lake cores with the vector and the library arithmetic. With an enrollment
+and a revocation under that load, the maximum was 33 ms in one run. A rotation was not run. Each status still scans all clients, which was 3% of the event loops' time under the harness's polling.
+
+## Larger bursts
+
+On 12 and 16 cores, `connection-burst` has 292 to 1,258 late requests just after 5 s. I blamed the nodes' budget for anonymous work, but 4 times its burst gained nothing. A profile over time showed the harness's threads, a quarter of
+the cores, busy with the clients' handshakes throughout. It passed on 22 cores, with a maximum of 37 ms.
+
+With 2,400 instances on 5 nodes, no request failed, and 151 of 11,984 were late, up to 517 ms. With 3,000, the harness used up its 20,000 file descriptors, although 15,000 suffice. The likely cause is the second dial after 1 s,
+which now waits for 3 s. That was not measured again.
+
+The script with 150 concurrent batches on 4 cores passed in one run: 21,907 of 60,000 rows were signed, and under a tenth failed without `overloaded`.
+
 ## Growth under load
 
 `scenarios/large/growth.toml` adds 48 nodes to 48. On the same machine, 133,382 of 144,101 requests were late in one run, from 0.4 s after the new processes started. The nodes used nearly all 32 cores,

@@ -75,9 +75,33 @@ This is no reduction. The SDK's routing and hedging had 27 named constants and h
 Seven SDK rules are gone: the minimum round trip as a rank, the 8 samples of a distant node, the smoothed round trip, the hedge at a fixed silence, the global hedge delay, the penalty for an overtaken node, and the overload's own budget and cutoff.
 Seven are new: the selection by response time, probes of avoided nodes, the hedge by slack, probes of the other holders, the check for 3 other holders, no forwarding of a proved overload, and `retry_after_ms`.
 
+## A delay that all nodes have
+
+When the whole machine stalled for 100 ms, coordinators saw 40 to 70% more first attempts than calls. The SDK and the forwarder now subtract the delay of the fallback's coordinator, which they probe for that. Waiting for
+the fallback's answer was rejected: with a round trip of 60 ms, that would make the hedge itself late. Holders that are warming up are idle, so they looked best in such a stall; they get no timely hedge beside 3 others.
+A client whose own timers are late redials later. These changes were not measured apart on real processes.
+
+## The SDK's rules, disabled in turn
+
+An environment variable disabled each of 39 rules of routing, hedging and retries. The upload rules were not among them. For 20, a test of `keymend-client` failed. 12 of the other 19 then ran the 5 simulated zone faults at 24 ms, with one seed,
+in which all rules together have 11 late calls.
+
+| Rule | Late calls without it | Decision |
+|---|---|---|
+| Requests in flight as load | 504 | Kept |
+| The rank by response time | 28 | Kept |
+| The cost of a holder that is warming up | 8, with a maximum of 475 ms instead of 405 | Kept: a blank holder forwards |
+| Probes of such a holder; the speculative hint | 14; 13 | Kept |
+| The next check at the time of the next probe | 12 | Deleted |
+| A warm-up after each reconnection | 10 | Deleted: an outage that the client notices has its own |
+| Any response as a sample; briefly silent holders stay candidates | 11, the same run | Kept, and now tested |
+| A warm-up after an outage; no baseline from holders that warm up; a new pass for a late hedge | 11, the same run | Kept without a test. These faults do not exercise them |
+| The two limits on checks, the waiting permits, the load of a packet, the batch's time, the limit on a fallback's duration, no penalty for a late refusal | Not run | Kept without a failing test. [overload.md](overload.md) and [combined-requests.md](combined-requests.md) have figures for some |
+
+So 37 rules remain, 4 of them new. The SDK has one constant more, and `plan_attempts` took 2 shared ones with it.
+
 ## Open
 
-- The forwarder still decides with `plan_attempts`. A version on `delegation.rs` is commit 86ca4a0f, which the next commit reverts: it has passed only the routing and forwarding tests.
-- With 24 ms between zones and the draft planner, the lossy zone has 2 to 7 late calls per seed in virtual time. The tests cover only 2 and 8 ms.
+- With 24 ms between zones, a lossy zone had 1 and 3 late calls of 2,000 in 2 seeds, and one that is cut from its peers 6 and 8.
 - A zone that reaches the client but not its peers is found only after 150 ms. Its coordinators know earlier, and should refuse.
 - The three known issues of slow uplinks remain. A probe waits behind the uploads, so the predictor cannot tell a full uplink from a slow node.

@@ -90,3 +90,38 @@ requests that the SDK keeps retrying, and have not tested that.
 
 On one shared machine, `slow-links.toml` had no late request during the cut, and 1,695 in the 1.3 s in which the zone returned and one of its nodes was
 rebuilt. `zone-rebuild-burst.toml` fails at the same moment. Links, setups and pool refills for 16 nodes all start then. [zone-return.md](zone-return.md) has the causes.
+
+## An overload over many groups
+
+`overload.toml` failed on 16 cores of an EPYC without IFMA: beside the other client's batches, single requests had a median of 200 ms, and 2,823 were late. The nodes of 0.2.0-alpha.3
+had 373 late in a 10 s copy, and those of 00e46ed1 had 818. A batch over random keys puts a few sessions into each of hundreds of groups, so no group's window limits it. Each session that
+was 20 ms late left the node's window, which is meant for a slow signer, so that window limited nothing either.
+
+The *common delay* separates the two cases: the shortest delay of 4 consecutive sessions, of any groups. A slow signer leaves some sessions fast, and an overload none. The median response time of all peers
+would react sooner, but it is high on a node that is cut from most of them, whose remaining groups must keep signing. That was not built.
+
+Batch items now pass a window of their own, which follows the common delay. Each figure is one run on that machine, on 16 cores, with the other client's median in ms, its late requests, and the batches' items per second:
+
+| Factor on the delay | `overload` | `combined/overload-and-distant-pauses` |
+|---|---|---|
+| No such window | 200; 2,823; not recorded | 450; 3,975; not recorded |
+| 4 | 53; 5; 12,938 | 126; 69; 13,711 |
+| 8 | 53; 0; 14,792 | 121; 26; 12,969 |
+| 16, which was chosen | 38; 1; 11,461 | 106; 21; 13,262 |
+
+The first row also lacks the cheaper ADX arithmetic. The gain by itself, on 12 shared cores: 818 late before, and 7 with the factor 4 and the SDK's hedging change. A larger factor gains little, because the windows are then
+near their minimum and the saturated machine's scheduler causes the delay. On 12 cores, 16 halved the batches' rate, from 18,564 to between 8,964 and 9,681.
+
+With the factor 8, `combined/overload-and-zone-power-loss` went from 1,636 late to none, and `combined/main-job` (48 nodes on 32 cores) from 28,828 late and 1,395 failed to 3,568 late. Those are at the overload's
+start, and where a burst and a zone's power loss meet the batches' backlog. All its peer traffic passes the harness's proxy, and no profile separates that from the nodes.
+
+**Single requests have the same effect.** At 25,000/s on random keys, 5,975 of the other client's 10,070 requests were late. So the node's window follows the common delay too, but only while several clients are active:
+a lone client has nobody to protect, and a delay that load does not cause, such as jitter, would only limit its rate.
+
+That made a small batch starve beside such an overload, since the batches' window took the single requests' delay for its own. Fewer than 32 waiting items may therefore have half of the slots in use.
+A large batch beside an overload of single requests gets only the smallest window.
+
+## Retries for a key without a quorum
+
+In `small/three-disks.toml`, 7,464 ECDSA requests caused 19,083 three-holder attempts. The cache of lost keys needed 3 refusals, but one of the 3 holders was still down, and its entries began at 20 ms, like the SDK's backoff. With 2
+refusals beside a disconnected holder and a fixed second, there were 14,949, and the signers' refusals fell from 24,267 to 15,257. The scenario still saturated 8 cores without IFMA in both runs, with 2 late requests before and 41 after. It passed on 16.
