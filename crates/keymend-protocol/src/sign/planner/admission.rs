@@ -160,13 +160,7 @@ impl Planner {
         let controller = self.get_controller(admitted.slot.group_id);
         controller.record_job_delay(&admitted.slot, context.get_now() - admitted.admitted_at);
         match result {
-            Ok(target) => {
-                for controller in &mut self.controllers {
-                    controller
-                        .record_client(context.get_now(), admitted.request.authorization.client);
-                }
-                self.start_coordination(context, admitted, target)
-            }
+            Ok(target) => self.start_coordination(context, admitted, target),
             Err(error) => {
                 controller.release_slot(admitted.slot);
                 context.refuse_request(admitted.requester, &admitted.request, error);

@@ -4,14 +4,12 @@
 //! *group*, the keys with the same holders, protects their signers and links. Slow, silent or unlinked
 //! signers therefore fill only the windows and queues of their own groups.
 //!
-//! An overload over many groups has only a few sessions in each. It shows in the *common delay*, which
-//! the sessions of all groups have. While several clients are active, the node's window follows that
-//! delay too. Batch items first pass a third window, which keeps it shorter still.
+//! Neither bounds the signers' queues for a batch over many groups: its sessions leave the node's
+//! window when they are late, and each group has only a few. So batch items first pass a third window,
+//! which measures the delay that the sessions of all groups have in common.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
-
-use keymend_crypto::identity::PublicKey;
 
 use super::Protocol;
 use super::queue::{FairQueue, QueueUsage, QueuedRequest, count_slots};
@@ -28,13 +26,8 @@ const MAX_QUEUE_WAIT: Duration = Duration::from_secs(1);
 pub(super) const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 /// The shortest delay of this many sessions is common to all groups, and not that of a slow signer.
 const COMMON_DELAY_SAMPLE_COUNT: usize = 4;
-/// Under load, sessions wait up to this many times as long as that shortest delay.
+/// The single requests beside the batches wait up to this many times as long as that shortest delay.
 const COMMON_DELAY_FACTOR: u32 = 4;
-
-/// Fewer waiting batch items than this are no overload, so they may have half of the slots in use.
-const SHORT_BATCH_QUEUE_LENGTH: usize = 32;
-/// A client is protected from the others for this long after its latest request.
-const CLIENT_ACTIVITY_DURATION: Duration = Duration::from_secs(60);
 
 /// One of the queues, each of which has a window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +91,10 @@ impl AdmissionQueue {
         Self { queue, window, is_scheduled: false, used_at, lacked_quorum_at: None }
     }
 
+    fn is_open(&self) -> bool {
+        self.queue.is_empty() && self.window.has_free_slot()
+    }
+
     /// Returns true once for a queue with requests, until it is next served.
     fn acquire_turn(&mut self) -> bool {
         !self.queue.is_empty() && !std::mem::replace(&mut self.is_scheduled, true)
@@ -109,12 +106,8 @@ pub(super) struct AdmissionController {
     latency_target: Duration,
     node: AdmissionQueue,
     batches: AdmissionQueue,
-    /// The delays of the latest successful sessions, newest first.
-    session_delays: [Option<Duration>; COMMON_DELAY_SAMPLE_COUNT],
-    /// The client of the latest request, of any protocol.
-    latest_client: Option<PublicKey>,
-    /// Until then, an earlier client counts as active too.
-    shared_until: Option<Instant>,
+    /// The delays of the latest sessions of batch items, newest first.
+    batch_delays: Option<[Duration; COMMON_DELAY_SAMPLE_COUNT]>,
     groups: BTreeMap<Holders, Box<AdmissionQueue>>,
     /// The groups whose queues may have requests.
     backlogged_groups: BTreeSet<Holders>,
@@ -132,9 +125,7 @@ impl AdmissionController {
             latency_target,
             node: AdmissionQueue::new(Window::new(protocol, latency_target, Duration::ZERO)),
             batches: AdmissionQueue::new(Window::new(protocol, latency_target, Duration::ZERO)),
-            session_delays: [None; _],
-            latest_client: None,
-            shared_until: None,
+            batch_delays: None,
             groups: BTreeMap::new(),
             backlogged_groups: BTreeSet::new(),
             schedule: VecDeque::new(),
@@ -154,10 +145,10 @@ impl AdmissionController {
     /// Returns the queue in which `queued` has to wait.
     pub(super) fn find_wait(&mut self, queued: &QueuedRequest) -> Option<QueueId> {
         let first = if queued.is_batch() { QueueId::Batches } else { QueueId::Node };
-        if !self.is_open(first) || !self.is_open(QueueId::Node) {
+        if !self.get_queue(first).is_open() || !self.node.is_open() {
             return Some(first);
         }
-        Some(QueueId::Group(queued.group_id.holders)).filter(|id| !self.is_open(*id))
+        Some(QueueId::Group(queued.group_id.holders)).filter(|id| !self.get_queue(*id).is_open())
     }
 
     /// Queues a request, or returns it with the cause and the predicted wait.
@@ -189,17 +180,16 @@ impl AdmissionController {
     pub(super) fn pop_request(&mut self, now: Instant) -> Option<QueuedRequest> {
         while !self.schedule.is_empty() && self.node.window.has_free_slot() {
             let (queue_id, target) = (self.schedule.pop_front()?, self.latency_target);
-            let has_free_slot = self.has_free_slot(queue_id);
             let AdmissionQueue { queue, window, is_scheduled, .. } = self.get_queue(queue_id);
             *is_scheduled = false;
             // Half of the time that a session leaves is for the queue, and half for a hedge.
             let max_fresh_age = (target.saturating_sub(window.get_session_time()) / 2)
                 .clamp(target / 10, target / 3);
-            let queued = has_free_slot.then(|| queue.pop_request(now, max_fresh_age));
+            let queued = window.has_free_slot().then(|| queue.pop_request(now, max_fresh_age));
             let Some(queued) = queued.flatten() else { continue };
             self.schedule_queue(queue_id);
             let group_id = QueueId::Group(queued.group_id.holders);
-            if queue_id == group_id || self.is_open(group_id) {
+            if queue_id == group_id || self.get_queue(group_id).is_open() {
                 self.usage.remove_request(&queued);
                 return Some(queued);
             }
@@ -271,16 +261,11 @@ impl AdmissionController {
         }
     }
 
-    /// Notes a request of `client` whose signature is valid.
-    pub(super) fn record_client(&mut self, now: Instant, client: PublicKey) {
-        if self.latest_client.replace(client).is_some_and(|latest| latest != client) {
-            self.shared_until = Some(now + CLIENT_ACTIVITY_DURATION);
+    /// Takes a late batch item of this `age` out of the window of batches, unless all sessions take that long.
+    pub(super) fn release_stalled_batch_slot(&mut self, slot: &mut Slot, age: Duration) {
+        if age >= self.latency_target / 4 + 2 * self.batches.window.get_session_time() {
+            self.release_batch_slot(slot);
         }
-    }
-
-    /// Returns the shortest delay of the latest sessions.
-    fn get_common_delay(&self) -> Duration {
-        self.session_delays.into_iter().flatten().min().unwrap_or_default()
     }
 
     fn release_batch_slot(&mut self, slot: &mut Slot) {
@@ -297,17 +282,10 @@ impl AdmissionController {
         }
     }
 
-    /// Takes a request of this `age` that only waits for its signers out of the node's window. The
-    /// payloads of such requests have a limit. It stays in a window that follows the common delay
-    /// until that delay cannot explain its age.
-    pub(super) fn deactivate_slot(&mut self, limits: &Limits, slot: &mut Slot, age: Duration) {
-        let common_time = self.node.window.get_network_time() + self.get_common_delay();
-        let is_stalled = age >= self.latency_target / 4 + 2 * common_time;
-        if is_stalled {
-            self.release_batch_slot(slot);
-        }
-        let can_leave = slot.is_active && (is_stalled || self.shared_until.is_none());
-        if can_leave && self.inactive_slot_count < limits.coordinated_signatures / 2 {
+    /// Takes a request that only waits for its signers out of the node's window. The payloads of such
+    /// requests have a limit.
+    pub(super) fn deactivate_slot(&mut self, limits: &Limits, slot: &mut Slot) {
+        if slot.is_active && self.inactive_slot_count < limits.coordinated_signatures / 2 {
             slot.is_active = false;
             self.node.window.used_slot_count -= slot.count;
             self.inactive_slot_count += slot.count;
@@ -337,10 +315,8 @@ impl AdmissionController {
     /// Adapts the node's window to the time that one job of a request took, with its wait.
     pub(super) fn record_job_delay(&mut self, slot: &Slot, job_delay: Duration) {
         let delay = job_delay * self.protocol.get_threshold_method().get_delay_count();
-        let common_delay = self.shared_until.map_or(Duration::ZERO, |_| self.get_common_delay());
-        let sample = delay.max(common_delay * COMMON_DELAY_FACTOR);
-        self.node.window.record_delay(sample, slot.used_counts[0], false);
-        self.node.window.record_success(delay.max(common_delay));
+        self.node.window.record_delay(delay, slot.used_counts[0], false);
+        self.node.window.record_success(delay);
     }
 
     /// Adapts the group's window to a session that exceeded its round trips by `delay`.
@@ -352,10 +328,11 @@ impl AdmissionController {
     pub(super) fn record_success(&mut self, slot: &Slot, delay: Duration) {
         self.record_session_delay(slot, delay);
         self.get_window(slot).record_success(delay);
-        self.session_delays.rotate_right(1);
-        self.session_delays[0] = Some(delay);
         if slot.is_batch {
-            let common_delay = self.get_common_delay();
+            let delays = self.batch_delays.get_or_insert([delay; _]);
+            delays.rotate_right(1);
+            delays[0] = delay;
+            let common_delay = delays.iter().copied().fold(delay, Ord::min);
             let window = &mut self.batches.window;
             let counts = slot.batch_counts.unwrap_or([window.used_slot_count.max(slot.count); 2]);
             window.record_delay(common_delay * COMMON_DELAY_FACTOR, counts, true);
@@ -368,7 +345,6 @@ impl AdmissionController {
     pub(super) fn handle_tick(&mut self, now: Instant, round_trip: Duration) {
         self.node.window.set_round_trip(round_trip);
         self.batches.window.set_round_trip(round_trip);
-        self.shared_until.take_if(|end| now >= *end);
         self.groups.retain(|_, group| {
             group.window.used_slot_count > 0
                 || !group.queue.is_empty()
@@ -407,19 +383,6 @@ impl AdmissionController {
             group.queue.list_requests().for_each(|queued| usage.add_request(queued));
         }
         require_equal("the usage of the queues", &self.usage, &usage)
-    }
-
-    fn has_free_slot(&mut self, queue_id: QueueId) -> bool {
-        // Single requests can cause the common delay too, and must not displace small batches.
-        let is_within_share = queue_id == QueueId::Batches
-            && self.batches.queue.count_requests() < SHORT_BATCH_QUEUE_LENGTH
-            && 2 * self.batches.window.used_slot_count
-                < self.node.window.used_slot_count + self.inactive_slot_count;
-        is_within_share || self.get_queue(queue_id).window.has_free_slot()
-    }
-
-    fn is_open(&mut self, queue_id: QueueId) -> bool {
-        self.get_queue(queue_id).queue.is_empty() && self.has_free_slot(queue_id)
     }
 
     fn get_queue(&mut self, queue_id: QueueId) -> &mut AdmissionQueue {

@@ -121,10 +121,6 @@ impl FairQueue {
         self.request_count == 0
     }
 
-    pub(super) fn count_requests(&self) -> usize {
-        self.request_count
-    }
-
     pub(super) fn list_requests(&self) -> impl Iterator<Item = &QueuedRequest> {
         self.clients.values().flat_map(|client| &client.turns).flat_map(Turns::list_items)
     }

@@ -81,12 +81,8 @@ impl Window {
 
     /// Returns the expected duration of a session.
     pub(super) fn get_session_time(&self) -> Duration {
-        self.get_network_time() + self.session_delay
-    }
-
-    /// Returns the duration of a session's round trips.
-    pub(super) fn get_network_time(&self) -> Duration {
         self.round_trip * self.protocol.get_threshold_method().get_delay_count() / 2
+            + self.session_delay
     }
 
     /// Returns how long `slot_count` queued slots take to enter the window.
@@ -155,7 +151,7 @@ impl Window {
         // The cheap method has the highest rates, at which a long queue delays the most other keys.
         let max_cost = self.protocol.get_threshold_method().get_cost() as f32;
         let full_target_size = FULL_TARGET_SIZE * (self.cost / max_cost).sqrt();
-        let network_time = self.get_network_time().as_secs_f32();
+        let network_time = (self.get_session_time() - self.session_delay).as_secs_f32();
         let size = self.means.map_or(initial_size + 3.0 * transit_size, |(delay, work)| {
             let headroom = self.target.as_secs_f32() / delay.max(f32::EPSILON);
             let size = headroom * work / self.cost;
