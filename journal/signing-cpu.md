@@ -129,3 +129,15 @@ We guessed that cold code would gain from being small. It lost 23%, so inlining 
 In 4 runs on 22 cores, every request over 25 ms began 30 to 70 ms after the `replace`, on disk (maxima of 50 and 64 ms) and on tmpfs (25 and 39 ms). The others over 10 ms were mostly the first requests of the load.
 In those 60 ms, all 48 nodes verify the votes on the approval on their event loops, which is about 22% of the samples, then store it and connect to the replacement, while the harness uses up to 7 cores to submit it.
 One machine does all that at once. A node's own part is about 4 ms, which is what separate machines should see.
+
+## Delayed acknowledgements
+
+Where packets cost more than the nodes, pure ACKs looked like half of them. They are a quarter: 48 nodes sent 23.3 and 23.8 TCP segments per signature, of which 17.6 and 17.9 had data. Clearing `TCP_QUICKACK` before each
+read left 21.9, with the same CPU time. That would also inflate TCP's round-trip estimate, and so its recovery from a loss. It was not kept.
+
+## Memory and readiness
+
+Of the 20 MB by which a node's resident size has grown, 18 are pages of the executable, which the huge code pages map whole and the nodes of one machine share. The heap grew by 2.4 MB.
+
+A replacement is `ready` once it has its 47 ECDSA setups, which only three holders need. They run one at a time, each followed by a pause of 4 times its duration. With the libraries, their CPU time at the replacement
+is unchanged (0.87 and 0.92 s at 35302c95; 0.82 and 0.85 s now), but it was ready after 4.9 and 5.0 s instead of 3.9 and 4.2. So the pauses are longer or more numerous; which was not isolated.
