@@ -102,7 +102,7 @@ The median fell from 3.5 to 2.1 ms, and the CPU time from 2,721 to 2,538 µs (on
 | Part | Share | Could save, by estimate |
 |---|---|---|
 | Signing jobs and the first check of the client | 27% | IFMA saves half |
-| The protocol's handlers | 13% | 2% with flat maps of the peers, from 12 B-trees |
+| The protocol's handlers | 13% | 2% with flat maps of the peers, for about 12 B-trees |
 | Peer sockets and `epoll_wait`, with the wake-ups | 12% | 2 to 4% with a star of 16 messages |
 | HTTP/2, routing and JSON | 7% | 3% with a leaner stack |
 | TLS, framing and encoding of peer messages | 8% | 3% with our own record layer |
@@ -141,3 +141,19 @@ Of the 20 MB by which a node's resident size has grown, 18 are pages of the exec
 
 A replacement is `ready` once it has its 47 ECDSA setups, which only three holders need. They run one at a time, each followed by a pause of 4 times its duration. With the libraries, their CPU time at the replacement
 is unchanged (0.87 and 0.92 s at 35302c95; 0.82 and 0.85 s now), but it was ready after 4.9 and 5.0 s instead of 3.9 and 4.2. So the pauses are longer or more numerous; which was not isolated.
+
+## FROST and the libraries
+
+With IFMA, a quarter of `givre`'s time is 302 µs, of which our cryptography takes 212 when warm. A third of `schnorr_fun`'s is 242, of which it takes 175. 48 nodes at 22,000 Ed25519 signatures/s took 741 µs, in 14,700 call graphs:
+
+| Part | Share |
+|---|---|
+| Curve arithmetic and its hashes | 41% |
+| The audit log: encoding, the ring with its kernel workers, hashing and compression | 16% |
+| Peer sockets, TLS and framing | 11% |
+| HTTP/2 and JSON | 10% |
+| The protocol's handlers | 9% |
+| Tokio, `epoll_wait` and the rest | 13% |
+
+The audit log alone exceeds what either target leaves, so no tuning reaches them at this rate. Only requests that share their HTTP call, client signature and audit record could. Key creation and the repair of a share were measured,
+but not profiled again.
