@@ -41,6 +41,27 @@ Each row is one run, and no request failed or took over 300 ms.
 | The remaining 58,000 keys at 1,000/s | 233,250 | 2.6 | 83 |
 | A pass without a due key | 62,026 | 1.6 | 23 |
 
+### Without vector arithmetic
+
+The same setup at e684eb1b, with `arithmetic = "library"`. Each of the two clusters ran once, and no request failed.
+
+| Restarts | Step | Signatures | Late | Maximum, ms |
+|---|---|---|---|---|
+| By zone | Upgrade of 3 zones | 109,715 | **3,452** | 2,552 |
+| | Two rebuilds | 67,583 | 0 | 49 |
+| | Upgrade of the other 3 | 122,260 | **2,736** | 3,147 |
+| | Finalization | 20,903 | 0 | 22 |
+| By node | Upgrade of 12 nodes, where this run ended | 380,717 | 0 | 42 |
+
+**So an upgrade by zone misses its target there.** It was not profiled. Our guess is that three-holder signing and the returning zone's setups together exceed the 22 cores.
+An earlier run by zone, with its directories on a disk that builds were using, gave no result within 170 s. The full sequence of `tests/upgrade/run` has run only with 8 nodes.
+
+## Kills during a finalization
+
+A test kills the command and all nodes at rising delays, and repeats the command. It found two bugs, neither of which lost data. A repetition that finished the locked entry exited with 1.
+And one could exit with 0 although the nodes kept the old format. We take the cause to be a kill between saving the cluster file and the delivery, so the command now delivers first. With that state built by hand, all nodes then had the new format.
+The test's kills depend on timing, and in its one passing run none left the nodes with different formats.
+
 ## Limits
 
 Nothing detects that a developer has changed a message without a new peer format, except `tests/promises/upgrade` with the previous release.
