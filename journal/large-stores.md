@@ -105,6 +105,27 @@ The four rebuilds, compressed into 84 s on the 22 cores and without the harness'
 For many holder sets, `gray-failures/large-rebuilds.toml` ran once with 48 nodes of 100,000 shares on those 22 cores. The rebuilds took 4.2, 2.4, 1.9 and 2.1 s,
 none of 66,189 requests was late, and the peak RSS was 254 MB.
 
+A zone of 16 was rebuilt among 48 nodes with 6,250 shares each, at 2,000 signatures/s on 22 cores, in 2 alternating runs. The median node took 0.69 and 0.69 s at 00e46ed1, and
+**0.79 and 0.95 s** with these changes and a few unrelated ones. The slowest took 6.5 and 2.2 s, and 5.9 and 5.5 s. No request was late.
+
+### Full size
+
+In one run on 48 machines ([figures](../docs/scaling.md#a-million-shares-per-node)), three rebuilds took 10.7 to 13.1 s. **The one in a flapping zone took 54.5 s.** The replacement's counters show:
+
+| Seconds | Received per second | Its CPU, cores |
+|---|---|---|
+| 1 to 4 | 165 MB in 13,000 frames | 2.4 |
+| 5 to 13, the cuts | 1 to 101 MB | 0.1 to 2.2 |
+| 14 to 35 | 27 to 84 MB | 1.2 to 1.9 |
+| 36 to 53 | 2 to 20 MB; the frames rise from 2,000 to 42,000 | 1.2 to 1.6 |
+
+It received about 2.1 GB instead of 1.25. There is no profile, so the cause is a guess from these figures and the code. After a cut, helpers return one by one. Each range with
+another set of absent helpers opens a gap of its own, and each gap becomes one span per returning helper: thousands of spans of a few keys, each with a request to all 47.
+`Plan::find_next_index` and `advance_range_pass` visit every span for each range, so the event loop's work is quadratic. That fits one busy core at a low rate, which rises as the list drains.
+
+The runs with 6 nodes have too few helpers to show it, and the one with 48 had a tenth of the keys and shorter cuts. Next: reproduce it in the simulator with 48 nodes, by counting
+range requests; give the holders that return together one span; merge the gaps of adjacent ranges whatever their absent sets; and index the spans.
+
 ### Parts of buckets
 
 | Option | Verdict |
