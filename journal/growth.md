@@ -42,7 +42,10 @@ Wrong guess: a limit of 400 µs. The scheduler favors threads that sleep, so the
 
 Not built: a duty cycle for all background slices in the driver, which needs no call sites. 96 nodes would need about 2% each, which stalls rebuilds and lets queries time out.
 
-**Cost.** Where other programs keep the cores busy for good, moves run at 2 per node and second under signing load, and no surplus VOLEs are computed. The reserve is not throttled, and neither are repairs and setups.
+Wrong guess: a fixed minimum. On a host with a load average of 250, a model tester's 7 nodes stayed at 1/32 and moved 12 keys/s. So after 8 s without a short wait, the minimum rises to 3/8 within 8 s.
+That can prolong a collapse which has lasted as long. None of the runs in the table below had this rule.
+
+**Cost.** Where other programs keep the cores busy for good, moves run at 3/8 of their rate under signing load, and no surplus VOLEs are computed. The reserve is not throttled, and neither are repairs and setups.
 The throttle has not run on separate machines.
 
 ## Runs
@@ -58,7 +61,8 @@ The throttle has not run on separate machines.
 | Moves pay for links, and start at different times | 459, at most 462 ms | The replacement: a delay of 10 ms still made each SDK dial all new holders |
 | No such dial, shared node maps | 10,804, with 6 s of steal time | 1 at the replacement. A stall at the drain moved ECDSA to three holders, whose pools then took 7 cores |
 
-In the last run, the audit logs had 33,558 dealings for 33,159 keys. Half of the keys and the drained node's part of the rest are 33,125.
+Growth from 48 to 65 nodes, with the same load and lost disks for 18 s, had no late request (at most 137 ms). It took 16,073 dealings for 15,544 keys, and the added nodes' part is 15,692.
+In the last run of the table, the audit logs had 33,558 dealings for 33,159 keys. Half of the keys and the drained node's part of the rest are 33,125.
 
 The unscaled scenario ran twice with the changes of the row of 459, but with the earlier SDK and arithmetic, on an otherwise idle AMD EPYC with 32 cores and without IFMA. No request was late until the replacement at 13 s (at most 138 ms).
 Then it collapsed, with 90,953 and 91,434 late or failed.

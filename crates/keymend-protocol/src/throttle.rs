@@ -12,6 +12,10 @@ use crate::{Context, Instant};
 const MAX_LEVEL: u32 = 1024;
 /// The work always progresses.
 const MIN_LEVEL: u32 = MAX_LEVEL / 32;
+/// A wait that stays too long for this time has another cause, such as other programs. The minimum
+/// then rises to [`LASTING_MIN_LEVEL`] within the same time again, so that a drain still ends.
+const CONGESTION_TIMEOUT: Duration = Duration::from_secs(8);
+const LASTING_MIN_LEVEL: u32 = MAX_LEVEL * 3 / 8;
 /// Without signing for this long, nothing is slowed.
 const SIGNING_MEMORY: Duration = Duration::from_secs(2);
 /// A longer mean wait shows that about 70% of the cores are busy. That leaves room for the burst of
@@ -26,6 +30,8 @@ pub(crate) struct Throttle {
     /// Smoothed over about 4 samples.
     core_wait: Duration,
     sampled_at: Instant,
+    /// Since when `core_wait` has exceeded its limit.
+    congested_since: Option<Instant>,
     /// The newest layout at the last sample.
     layout: Option<LayoutId>,
     /// Until then, there is signing to protect.
@@ -35,7 +41,14 @@ pub(crate) struct Throttle {
 impl Default for Throttle {
     fn default() -> Self {
         let (core_wait, sampled_at, active_until) = Default::default();
-        Self { level: MAX_LEVEL, core_wait, sampled_at, layout: None, active_until }
+        Self {
+            level: MAX_LEVEL,
+            core_wait,
+            sampled_at,
+            congested_since: None,
+            layout: None,
+            active_until,
+        }
     }
 }
 
@@ -58,8 +71,20 @@ impl Context {
             let rise = (now - sampled_at).div_duration_f64(RISE_TIME).min(1.0);
             level + (f64::from(MAX_LEVEL) * rise).ceil() as u32
         };
-        let level = level.clamp(MIN_LEVEL, MAX_LEVEL);
-        self.throttle = Throttle { level, core_wait, sampled_at: now, layout, ..self.throttle };
+        let congested_since =
+            (core_wait > MAX_CORE_WAIT).then(|| self.throttle.congested_since.unwrap_or(now));
+        let overdue = (now - congested_since.unwrap_or(now)).saturating_sub(CONGESTION_TIMEOUT);
+        let progress = overdue.div_duration_f64(CONGESTION_TIMEOUT).min(1.0);
+        let min_level = MIN_LEVEL.max((f64::from(LASTING_MIN_LEVEL) * progress) as u32);
+        let level = level.clamp(min_level, MAX_LEVEL);
+        self.throttle = Throttle {
+            level,
+            core_wait,
+            sampled_at: now,
+            congested_since,
+            layout,
+            ..self.throttle
+        };
     }
 
     /// Returns the part of the full speed, from 1/32 to 1, at which optional work may run.

@@ -45,11 +45,11 @@ fn run_with_core_wait(
     }
 }
 
-/// Returns how many of 200 keys move within 4 s.
-fn count_moves(is_signing: bool, core_wait: Duration) -> usize {
+/// Returns how many of 200 keys move within 4 s, once `core_wait` has lasted for `age`.
+fn count_moves(is_signing: bool, core_wait: Duration, age: Duration) -> usize {
     let (mut cluster, keys, new_holders) = start_paused_moves(200);
     let key = is_signing.then_some(&keys[0]);
-    run_with_core_wait(&mut cluster, key, core_wait, 10 * SECOND);
+    run_with_core_wait(&mut cluster, key, core_wait, age);
     let plans = record_messages(&mut cluster, move |_, recipient, message| {
         let is_plan = matches!(message, Message::Deal(DealMessage::Start(_)));
         (is_plan && recipient == new_holders[0]).then_some(())
@@ -61,10 +61,15 @@ fn count_moves(is_signing: bool, core_wait: Duration) -> usize {
 
 #[test]
 fn moves_slow_down_only_while_signing_waits_for_a_core_and_never_stop() {
-    assert_eq!(count_moves(true, Duration::ZERO), 200);
-    assert_eq!(count_moves(false, LONG_WAIT), 200);
-    let count = count_moves(true, LONG_WAIT);
+    assert_eq!(count_moves(true, Duration::ZERO, 2 * SECOND), 200);
+    assert_eq!(count_moves(false, LONG_WAIT, 2 * SECOND), 200);
+    let count = count_moves(true, LONG_WAIT, 2 * SECOND);
     assert!((10..=50).contains(&count), "{count} keys have moved");
+}
+
+#[test]
+fn wait_that_slower_moves_do_not_end_delays_a_drain_only_briefly() {
+    assert_eq!(count_moves(true, LONG_WAIT, 16 * SECOND), 200);
 }
 
 #[test]
