@@ -89,4 +89,5 @@ Two idle clusters of 48 nodes ran side by side on 5 cores, with the harness's sc
 Between them the median was 3 to 4 ms.
 
 With 500 nodes, the first change cost each node about 11 ms. That entry lists the whole history, so each node parses and stores it again. Each received copy of a change also cloned and freed five maps with an entry per node;
-copies of the state now share them.
+copies of the state now share them. With 500 nodes, 50,000 keys and 1,200 signatures/s on the 22 cores, the first change then took 0.30 s with no late request (at most 245 ms), and the second 0.21 s (105 ms).
+Before, under a heavier profiler, the first took 0.57 s, and 61 requests were late.
