@@ -22,7 +22,7 @@ other programs, `arithmetic = "library"`, and the burst scenario at 82% of its r
 | Coordinators got 40 to 70% more first attempts than there were calls | The SDK hedged when all nodes were late, also to blank nodes, which forwarded with 3.4 further hedges | The SDK's, in [measured-response-times.md](measured-response-times.md) | Not timed alone |
 | Rebuilds took either 1 s or 5 to 6 s, even of 300 shares without load | The testbed, not the product. Entry 0 of the log must list every uncommitted change, and its request carries none. The command delivers them first, and the testbed did not, so concurrent approvals retried for 5 s | The testbed delivers them before it retries | 16 rebuilds of 300 shares: up to 5.4 s before, up to 0.9 s after |
 | The last 7 late requests coincided with 4 cores of surplus refills | Each of 2,256 pools saved credit for 64 VOLEs during the rebuild, and spent it at its end | A suspended pool keeps the credit for one refill | Simulated: 568 VOLEs after a rebuild became at most 300 |
-| On 48 machines with a slow zone, 25,200 VOLEs/s were requested and 16,700 used | A pool in use grows by half of its use, even on a congested pair. Its gate measured only the other refills, of which there were none | No surplus while the peer answers 10 ms late. It covers 3 s instead of 10, since a zone's repair takes 1 s | Simulated: 48 VOLEs on slow signers became at most 16 |
+| On 48 machines with a slow zone, 25,200 VOLEs/s were requested and 16,700 used | A pool in use grows by half of its use, even on a congested pair. Its gate measured only the other refills, of which there were none | No surplus while the peer answers 20 ms late | Not timed on those machines |
 | The maximum of `zone-faults-in-turn` was at the end of the cut: 232, 230 and 205 ms | TCP resumes each connection by itself. A returned holder answers the coordinator, but not yet the other signers, and its idleness made it the first choice of the hedge | A holder ranks lower for 3 s after a silence of 150 ms | Simulated maxima: 114, 176 and 232 ms became 112 to 116 |
 | On 48 machines, late requests took 303 to 308 ms with one five-holder attempt | Two holders were 150 ms slow, and a third, on a machine with 0.64 cores of steal time, paused. Five holders were predicted to take 1.5 times 150 ms, which seemed no worse than the pause | Five holders take at least the sum of the 2 longest medians | Simulated maxima: 267, 271 and 432 ms became 167, 175 and 432 |
 | That last seed | After its own pause, a coordinator took its near peers for as slow as the distant ones | A plan whose medians alone exceed the target costs more | 432 ms became 172 |
@@ -30,10 +30,32 @@ other programs, `arithmetic = "library"`, and the burst scenario at 82% of its r
 All 282 late requests on the separate machines were in the slow zone's period, and the machine with the steal time was among the holders of each one that we examined.
 A needed third holder that stalls for over about 200 ms makes a request late under any plan.
 
+## Results
+
+A 32-core EPYC without IFMA, on several hosts; every run, in order. No baseline ran beside them. "No surplus" is described below.
+
+| Code | Scenario | Late | Maximum, ms | Longest rebuild, s | Steal, s |
+|---|---|---|---|---|---|
+| The first change alone | `zone-rebuild` | 0 | 119 | 5.0 | 1 |
+| | `zone-rebuild-burst` | 7 | 311 | 6.6 | 1 |
+| | `zone-faults-in-turn` | 0 | 230 | 5.9 | 1 |
+| No surplus | `zone-faults-in-turn` | 7,216; 1,408; 499 | 3,348; 3,036; 1,653 | 6.9; 6.6; 6.7 | 152; 16; 2 |
+| | `zone-rebuild-burst` | 3,315; 1,242 | 1,927; 880 | 9.5; 7.7 | 62; 30 |
+| | `hot-key` | 0 | 74 | 0.2 | 0 |
+| Final | `zone-faults-in-turn` | 0; 0 | 189; 209 | 1.7; 1.6 | 10; 2 |
+| | `zone-rebuild-burst` | 1,060 | 1,749 | 7.3 | 4 |
+
+The 7 late requests understate the burst: the testbed's retries had split its rebuilds into waves of 4 and 8 nodes.
+
+**`zone-rebuild-burst` still fails.** With all 12 rebuilds at once, the machine is saturated for 6 s. All but 2 late requests come after the fourth second, when the surplus is used up.
+The background threads spend 30 core-seconds on 150,000 shares. In `zone-faults-in-turn`, they spend 7 on 100,000, which would allow a rebuild within 3 s. That threefold cost per share is the next lead, and was not profiled by function.
+
 ## What failed, and wrong guesses
 
+- **No surplus.** A surplus of 3 s, suspended at a delay of 10 ms and whenever the event loop waited for a core, was hardly ever built on shared cores. The rebuild then competed with 200,000 VOLEs at signing priority
+  instead of 10,000. The simulator has no shared cores, and passed. The wait for a core now suspends the surplus only during a layout change. The three settings were reverted together.
 - **Cold pools.** We expected a fault soon after the start to starve sessions of VOLEs. In `zone-rebuild`, sessions awaited 551 of 288,000.
-- **Slow repair.** We blamed background threads that starve on shared cores. The repair took 0.9 to 1.3 s all along.
+- **Slow repair.** We blamed background threads that starve on shared cores. With a surplus, each wave of repairs took under 2 s.
 - **Blaming every signer that has not finished,** and not only a single one, changed no simulated maximum by more than 5 ms. Not kept.
 - **Five holders with recovering ones, for repaired keys.** The seeds exist 1.5 s after a zone's return, when its repair has nearly ended. Not built.
 - **Less CPU for three holders.** Their profile is flat apart from the curve, where only 6 of 24 square roots are avoidable without a new message format. Not changed.

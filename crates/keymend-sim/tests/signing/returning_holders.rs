@@ -130,11 +130,9 @@ fn congested_signers_refill_no_surplus() {
     let initial_count = count_surplus_voles(&fixture, &[fixture.coordinator]);
     assert!(initial_count > 300, "{initial_count}");
     for peer in &fixture.peers[..2] {
-        fixture.cluster.set_job_time(*peer, Duration::from_millis(15));
+        fixture.cluster.set_link_delay(*peer, fixture.coordinator, Duration::from_millis(50));
     }
-    for _ in 0..40 {
-        fixture.sign_payload();
-    }
+    sign_for_one_second(&mut fixture);
     let count = count_surplus_voles(&fixture, &[fixture.coordinator]) - initial_count;
     assert!(count <= 16, "{count}");
 }

@@ -158,10 +158,11 @@ impl Schemes {
         let (round_trip, overdue_after) = (health.get_round_trip(), 2 * health.get_timeout(now));
         // R9: a reserve takes no bandwidth from a rebuild.
         let are_recovered = health.is_recovered && self.pacer.is_recovered;
-        let is_congested = health.predict_response_time(now) > round_trip + MAX_JITTER / 2;
+        // Busy cores alone do not count: an outage must build the surplus that its rebuild needs.
+        let is_congested = health.predict_response_time(now) > round_trip + MAX_JITTER
+            || (!context.has_spare_cores() && context.cluster.get_active_layouts().count() > 1);
         // R9: a rebuild or congestion consumes the surplus, which lowers the load just then.
-        let is_surplus_suspended =
-            now < self.pacer.repair_deadline || !context.has_spare_cores() || is_congested;
+        let is_surplus_suspended = now < self.pacer.repair_deadline || is_congested;
         if is_surplus_suspended {
             self.get_vole_pool(peer_id).limit_credit();
         }

@@ -34,9 +34,9 @@ pub(super) const MAX_BATCH_SIZE: usize = 8;
 const LOCAL_AWAITED_COUNT: usize = 48;
 const AWAITED_COUNT_PER_MS: usize = 4;
 /// With its surplus, a pool lasts for this long. That covers the rebuild of a zone.
-const SURPLUS_TIME: Duration = Duration::from_secs(3);
+const SURPLUS_TIME: Duration = Duration::from_secs(10);
 /// The credit that one VOLE of a surplus costs. Each attempt for a common key earns 1, so the 20 pools
-/// of 5 holders take a tenth of a VOLE per signature, and fill within about 10 minutes.
+/// of 5 holders take a tenth of a VOLE per signature, and fill within about the lifetime of a setup.
 const VOLE_CREDIT: usize = 200;
 /// The credit that a used VOLE earns, so a pool in use grows by half of that use.
 const USAGE_CREDIT: usize = VOLE_CREDIT * 3 / 2;
