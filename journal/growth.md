@@ -62,6 +62,7 @@ The throttle has not run on separate machines.
 | No such dial, shared node maps | 10,804, with 6 s of steal time | 1 at the replacement. A stall at the drain moved ECDSA to three holders, whose pools then took 7 cores |
 
 Growth from 48 to 65 nodes, with the same load and lost disks for 18 s, had no late request (at most 137 ms). It took 16,073 dealings for 15,544 keys, and the added nodes' part is 15,692.
+`layout-changes.toml` (8 cores) and `large/three-cells.toml` (keys dealt offline) passed one run each, with at most 21 and 136 ms.
 In the last run of the table, the audit logs had 33,558 dealings for 33,159 keys. Half of the keys and the drained node's part of the rest are 33,125.
 
 The unscaled scenario ran twice with the changes of the row of 459, but with the earlier SDK and arithmetic, on an otherwise idle AMD EPYC with 32 cores and without IFMA. No request was late until the replacement at 13 s (at most 138 ms).
