@@ -193,3 +193,24 @@ seed 1000, which failed on 3 of the connection errors above. The later run of th
 
 Runs during which the machine's disk was full, and one in which a paused node received a SIGHUP from outside the test, were
 discarded.
+
+## The runs for 0.2.0-alpha.4
+
+A model tester who had written none of the code ran the recorder with release builds without LTO, at load averages of 120 to 320 on 32 cores.
+
+| Seed | Code | Result |
+|---|---|---|
+| 5101 | dc9a6cd2 | No violation in 33 checks; 41,552 signatures |
+| 5103 | With the packed entries of 869b4b9f | No violation; 44,569 signatures |
+| 5104 | e7145d12 | **No result:** the retirement of a layout took over 90 s, so no check ran |
+
+In that run the drained node kept the shares of 309 moved keys as `blocked` for 150 s. A restart without load erased them within 7 s.
+
+**Wrong guess.** The new throttle of the moves was blamed first. It does stay at 1/32 on that machine, where 7 nodes moved 12 keys/s at a rate of 50 each. But the audit logs showed that these keys had been dealt to the new layout.
+
+**Cause.** A background job verifies the new certificate in each answer. If it ended after the query's timeout of 800 ms, the verified record was discarded with the answer, so every retry needed the same jobs.
+The simulator shows the same symptom with jobs of 2 s. That the real run had this cause is inferred; the run was not repeated.
+
+**Fix and argument.** The task keeps such records, and adds them to its known ones when its next round starts. A certificate is true whenever it arrives, and the late answer itself still counts for nothing.
+No running round sees the record, so each round starts as if an earlier one had found it. `slow_jobs::former_holder_erases_its_share_with_slow_jobs` failed before the fix.
+With jobs of 5 s the share still stays for over 2 minutes, for an unknown reason.

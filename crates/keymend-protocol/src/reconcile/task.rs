@@ -15,7 +15,7 @@ use super::listing::InventoryClaim;
 use super::queue::{QueuePosition, Source};
 use super::view::{Query, View};
 use crate::api::{BlockReason, KeyState, WaitReason};
-use crate::key::{CertifiedRecord, HeldVersion, VersionId};
+use crate::key::{CertifiedRecord, HeldVersion, Stage, VersionId};
 use crate::schedule::TimerId;
 use crate::{Context, Instant, KeyId, NodeId};
 
@@ -49,6 +49,8 @@ pub(super) struct Task {
     pub(super) views: BTreeMap<NodeId, View>,
     /// The versions whose certificates are verified, each with its strongest certificate.
     pub(super) records: BTreeMap<VersionId, CertifiedRecord>,
+    /// The records that a job has verified after their round, by their stage. The next round knows them.
+    pub(super) late_records: BTreeMap<(VersionId, Stage), CertifiedRecord>,
     /// Whether `records` has gained a version since the latest query was sent.
     pub(super) has_new_record: bool,
     /// The tag of the cluster state in which that query was sent.
@@ -129,6 +131,7 @@ impl Task {
             former_holders: Vec::new(),
             views: BTreeMap::new(),
             records: BTreeMap::new(),
+            late_records: BTreeMap::new(),
             has_new_record: false,
             queried_state_tag: 0,
             concluded_state_tag: 0,

@@ -138,6 +138,8 @@ impl Reconciler {
             .get_latest(&key_id)
             .into_iter()
             .for_each(|entry| task.insert_known_entry(entry));
+        let late_records = std::mem::take(&mut task.late_records).into_values();
+        late_records.for_each(|certified| task.insert_known_record(certified));
         task.views.values_mut().for_each(|view| view.is_fresh = false);
         (task.has_new_record, task.queried_state_tag) = (false, context.gossip.get_tag());
         let known: VersionList = task
@@ -292,8 +294,17 @@ impl Reconciler {
     ) {
         let KeyView { key_id, round, mut versions, successor, denied, absence, .. } = view;
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
-        let Phase::Querying(query) = &mut task.phase else { return };
-        if query.round != round || !query.awaited.remove(&holder) {
+        let query = match &mut task.phase {
+            Phase::Querying(query) if query.round == round => query,
+            // P6: every later answer would otherwise need the same slow job.
+            _ => {
+                return task.late_records.extend(records.into_iter().map(|certified| {
+                    let version = certified.record.compute_version_id();
+                    ((version, certified.certificate.get_stage()), certified)
+                }));
+            }
+        };
+        if !query.awaited.remove(&holder) {
             return;
         }
         let (timer, awaited) = (query.timer, query.awaited.clone());

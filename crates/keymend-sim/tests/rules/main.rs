@@ -45,6 +45,7 @@ mod retired_names;
 mod retirement;
 mod routing;
 mod seed_reuse;
+mod slow_jobs;
 mod slow_links;
 mod stale_versions;
 mod startup;
