@@ -48,7 +48,8 @@ A 32-core EPYC without IFMA, on several hosts; every run, in order. No baseline 
 The 7 late requests understate the burst: the testbed's retries had split its rebuilds into waves of 4 and 8 nodes.
 
 **`zone-rebuild-burst` still fails.** With all 12 rebuilds at once, the machine is saturated for 6 s. All but 2 late requests come after the fourth second, when the surplus is used up.
-The background threads spend 30 core-seconds on 150,000 shares. In `zone-faults-in-turn`, they spend 7 on 100,000, which would allow a rebuild within 3 s. That threefold cost per share is the next lead, and was not profiled by function.
+The background threads spend 30 core-seconds on 150,000 shares. In `zone-faults-in-turn`, they spend 7 on 100,000, which would allow a rebuild within 3 s. That threefold cost per share is the next lead. At 61% of the rate on 22 Xeon cores, the same rebuild took about 16 core-seconds, mostly curve arithmetic,
+so we suspect ranges that are repeated after timeouts.
 
 ## What failed, and wrong guesses
 
