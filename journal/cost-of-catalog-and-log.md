@@ -29,3 +29,13 @@ audit syncs the signatures wait for. Two runs would test that: with the catalog 
 and `brief-operator-changes` was not run.
 
 [The catalog's files](catalog-files.md) have the diagnosis and their replacement. Afterwards, and with the other changes up to b71591ed, `brief` had a p99 of 6 to 7 ms, and `brief-creations` a median of 3.0 to 3.3 ms.
+
+## At 64dff140
+
+Three runs of each scenario on a 32-core EPYC without IFMA. 35302c95 did not run beside them; its figures are those above. All 9 passed, so no request was late.
+
+| Scenario | p50 / p99 / maximum, ms | Rebuild, s | Steal, s |
+|---|---|---|---|
+| `large-rebuild` | 2 / 6 / 36; 2 / 6 / 50; 2 / 7 / 70 | 0.90; 0.97; 1.05 | 0.0; 0.1; 0.2 |
+| `brief-creations` | 3 / 9 / 37; 4 / 15 / 33; 3 / 9 / 24 | 0.25; 0.31; 0.28 | 1.0; 30.5; 1.6 |
+| `brief-operator-changes` | 3 / 7 / 21; 3 / 14 / 36; 3 / 7 / 25 | 0.22; 0.28; 0.24 | 0.3; 4.4; 0.3 |
