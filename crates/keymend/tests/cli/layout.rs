@@ -51,6 +51,10 @@ async fn moves_keys_to_a_new_node_and_off_a_dead_one_under_load() {
             workspace.run_json("layout status")["shares_awaiting_move"].as_u64() > Some(0)
         });
         workspace.expect_error(1, &retire, "keys that await a move");
+        let status = workspace.run_command("layout status");
+        assert!(status.contains("at least"), "the count omits the destroyed node: {status}");
+        let node_ids = workspace.run_json("layout status")["uncounted_node_ids"].clone();
+        assert!(node_ids.as_array().unwrap().contains(&2.into()), "{node_ids}");
         // T8: a proposal from before the drain is checked against the present counts.
         // It retires only layout 1, whose nodes may start to count up to a second after the added one.
         wait_until("a node of layout 1 has counted", || {

@@ -1,11 +1,12 @@
 //! `keymend layout status`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use keymend_admin::cluster_status::ClusterStatus;
+use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{ClusterState, Layout};
 use serde::Serialize;
 
@@ -22,6 +23,8 @@ struct LayoutReport {
     moves_per_node_per_second: u32,
     /// Summed over the reachable nodes, so a key counts up to 5 times.
     shares_awaiting_move: usize,
+    /// The nodes of the old layouts that are silent, still counting, or in another cluster state.
+    uncounted_node_ids: BTreeSet<NodeId>,
     /// Why the old layouts cannot be retired yet.
     retirement_blockers: Vec<String>,
 }
@@ -63,7 +66,17 @@ pub async fn print_status(context: &Context, is_watching: bool) -> Result<()> {
 impl LayoutReport {
     fn new(state: &ClusterState, cluster_status: &ClusterStatus) -> Self {
         let old_layouts = state.get_active_layouts().skip(1);
+        let has_count = |node_id: &NodeId| {
+            cluster_status.statuses.get(node_id).is_some_and(|status| {
+                status.keys.awaiting_move.is_some()
+                    && status.stored_state_digest == state.get_digest()
+            })
+        };
+        let cells =
+            state.get_active_layouts().skip(1).flat_map(|layout| &layout.get_layout().cells);
+        let node_ids = cells.flat_map(|cell| &cell.members).map(|member| member.node_id);
         Self {
+            uncounted_node_ids: node_ids.filter(|node_id| !has_count(node_id)).collect(),
             active_layouts: state
                 .get_active_layouts()
                 .map(|layout| layout.get_layout().clone())
@@ -107,9 +120,17 @@ impl fmt::Display for LayoutReport {
             [] => "empty; run `keymend layout retire`".into(),
             blockers => format_list(blockers),
         };
+        let share_count = match self.uncounted_node_ids.is_empty() {
+            true => self.shares_awaiting_move.to_string(),
+            false => format!(
+                "at least {}; nodes {} have not counted theirs",
+                self.shares_awaiting_move,
+                format_list(&self.uncounted_node_ids)
+            ),
+        };
         let summary = format_fields([
             ("move rate", format!("{} keys per node and second", self.moves_per_node_per_second)),
-            ("shares awaiting a move", self.shares_awaiting_move.to_string()),
+            ("shares awaiting a move", share_count),
             ("old layouts", retirement),
         ]);
         write!(
