@@ -68,6 +68,11 @@ In the last run of the table, the audit logs had 33,558 dealings for 33,159 keys
 The unscaled scenario ran twice with the changes of the row of 459, but with the earlier SDK and arithmetic, on an otherwise idle AMD EPYC with 32 cores and without IFMA. No request was late until the replacement at 13 s (at most 138 ms).
 Then it collapsed, with 90,953 and 91,434 late or failed.
 
+At 4932b60a, such a machine had a contended host. One run was ended after 150 s without a result (1,503 s of waiting for the host's cores). The other, with 143 s of steal time during the load,
+collapsed from the addition on: 134,560 of 144,101 requests were late or failed. **So the target is missed, and the final code has no run on a quiet machine.** The throttle does not see steal time, and its rising minimum may have prolonged that collapse.
+
+That run also had 34 alarms, the first of them `peer_misbehaved`. The run before all changes had 55; the three that were read said "layout 3 of the record is not in the cluster state". The cause was not examined.
+
 ## Heartbeats
 
 Each link carried a heartbeat and an inventory summary per second, 47 packets each way per node.
@@ -92,3 +97,4 @@ Between them the median was 3 to 4 ms.
 With 500 nodes, the first change cost each node about 11 ms. That entry lists the whole history, so each node parses and stores it again. Each received copy of a change also cloned and freed five maps with an entry per node;
 copies of the state now share them. With 500 nodes, 50,000 keys and 1,200 signatures/s on the 22 cores, the first change then took 0.30 s with no late request (at most 245 ms), and the second 0.21 s (105 ms).
 Before, under a heavier profiler, the first took 0.57 s, and 61 requests were late.
+A run of 1,000 nodes at 4932b60a, on the contended host, was ended after 215 s without a result.
