@@ -40,6 +40,14 @@ Those keys had 2 slow holders and a stalling third one. The planner also predict
 
 Even with free tunnels, 96 cores allow 64,000/s at that cost; with them, about 32,000. Past either peak, the p99 jumps to 5.5 s while the median is below 200 ms.
 
+## The same faults at 4932b60a
+
+[scaling.md](../docs/scaling.md#48-machines-with-2-cores) has the figures: 3,986, 404 and 126 late requests in three runs, and 6,582 in a cut of 5 minutes. **That is worse than the run above** for the cut and the zone's rebuild.
+The machines differ, so these runs cannot separate the code from the hosts. In the first two, nodes 44 and 17 lost 1.0 to 1.2 and 0.6 cores to steal time, and in the third node 44 lost 0.75.
+One of the two holds 591 of 591, 154 of 164 and 66 of 70 of the keys with a late request; by chance it would be a fifth. In the long cut, nodes 22 and 29 lost 0.9 and 0.8 cores, and hold the three keys with the most late requests.
+
+So a zone's fault costs no late request only while every other machine has its cores. A cheaper three-holder signature would widen that margin: it still sends 117 KB.
+
 ## The large cluster at 7cac30c3
 
 One run of 300 s of `scenarios/separate/ten-million-keys.toml`, with IFMA and 30 ms between the zones. The median was 50 ms. All 4,163,446 rebuilt shares were equal, and no signature failed.
