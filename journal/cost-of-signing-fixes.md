@@ -15,7 +15,7 @@ c0d5940 and most of 9f36106. It waits for the write of an audit event before it 
 The median CPU per signature rose by 18%, 16% and 11%. The audit write is the likely cause, but no change was measured alone.
 
 `zone-rebuild-burst` fails with both commits on this processor. It was not profiled, and fa02c90 remains untested.
-[A later fix](bug-late-point-suspended-five-holders.md) addresses a possible cause of the failed `hot-key` run.
+[A later fix](bugs/late-point-suspended-five-holders.md) addresses a possible cause of the failed `hot-key` run.
 
 ## With the sync of the audit log
 
@@ -36,7 +36,7 @@ and 188, 197 and 0 failed ones against none. The added CPU time is the suspect; 
 
 ## With batches of audit events
 
-Three alternating runs of `zone-rebuild-burst` on the same kind of machine, after the [batching](bug-audit-syncs-took-the-cpu-margin.md) of writes and syncs.
+Three alternating runs of `zone-rebuild-burst` on the same kind of machine, after the [batching](bugs/audit-syncs-took-the-cpu-margin.md) of writes and syncs.
 
 | Commit | Late | Failed | Median outside the recovery, ms | CPU per signature, µs | Longest rebuild, s |
 |---|---|---|---|---|---|
@@ -58,7 +58,7 @@ A further series has the median, the p99 and the maximum in ms. The host's CPU t
 ## With and without the batches
 
 Three rounds of `zone-rebuild-burst` on the same kind of machine, each in the order of the rows. The last two rows are one binary with a switch: 002d7cd with
-[the timeout that allows for audit syncs](bug-audit-syncs-caused-hedges.md). All 9 runs failed the scenario.
+[the timeout that allows for audit syncs](bugs/audit-syncs-caused-hedges.md). All 9 runs failed the scenario.
 
 | | Late | Failed | Median outside the recovery, ms | CPU per signature, µs | Longest rebuild, s | ECDSA requests, % | Hedges of ECDSA |
 |---|---|---|---|---|---|---|---|

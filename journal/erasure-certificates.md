@@ -1,8 +1,8 @@
 # An erasure leaves a certificate (T7)
 
 **Problem.** A holder erased a destroyed key once all holders had confirmed the destruction, and kept no trace. If a holder died before the others had all erased, the remaining disks
-equalled those after 2 losses and an unseen cancellation. Treating that as an erasure [lost a key](bug-lost-share-counted-as-erased.md). Treating it as a loss
-[blocked replacements](bug-pending-erasure-blocks-a-replacement.md) and [retirements](bug-partly-erased-key-blocked-a-retirement.md).
+equalled those after 2 losses and an unseen cancellation. Treating that as an erasure [lost a key](bugs/lost-share-counted-as-erased.md). Treating it as a loss
+[blocked replacements](bugs/pending-erasure-blocks-a-replacement.md) and [retirements](bugs/partly-erased-key-blocked-a-retirement.md).
 
 ## Rules
 

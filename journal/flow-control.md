@@ -55,4 +55,4 @@ On 12 nodes the first two fixes left 1.2 to 1.6 times the bytes of a fast link. 
 ## Limits
 
 Signing on that node waits behind the ranges in flight. By calculation, links expire below 0.35 Mbit/s before a full range has arrived.
-Later fixes cover [slower links](bug-rebuild-stalls-on-slow-link.md) and [stalled versions](bug-stalled-versions-fill-link.md).
+Later fixes cover [slower links](bugs/rebuild-stalls-on-slow-link.md) and [stalled versions](bugs/stalled-versions-fill-link.md).

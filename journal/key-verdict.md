@@ -23,7 +23,7 @@ Five other rules count holders. Each was examined for deletion, and each stays:
 | Rule | Why `decide_verdict` cannot replace it |
 |---|---|
 | `is_key_unrecoverable` | It runs for every signature, without evidence or allocations, and only selects a route. Without it, a holder of one of the last 2 shares tries to sign, and never asks the 3 holders whose answers give the final error. It can also withhold an erasure of damage, but never permits one |
-| The planner's cache of lost keys | It covers the time in which the blank holders are only `blocked`, so that no verdict exists. Without it, 20 requests [started 120 attempts](bug-lost-keys-consumed-voles.md). It ends within 1 s, and gives only a retryable error |
+| The planner's cache of lost keys | It covers the time in which the blank holders are only `blocked`, so that no verdict exists. Without it, 20 requests [started 120 attempts](bugs/lost-keys-consumed-voles.md). It ends within 1 s, and gives only a retryable error |
 | `classify_key` | It is one holder's finding about its own share, and so the input `Denial::Lost`. It compares no counts itself |
 | Three equal scans skip the poll | They are 3 shares of one version with 3 settle certificates, which is `Present` with `is_confirmed`. Building the evidence would allocate for each listed key, and listing is below its target |
 | The SDK's votes | They compare the verdicts of 3 entry nodes, of which 2 can lie. The SDK never sees a holder's evidence |

@@ -30,7 +30,7 @@ to read 1 GB. The rest is serial: a sort, three indexes, and the events of each 
 - Only an entry with one settled version, and no released version or erasure certificate, is deferred.
 - A systematic fault fails among the 16,384 entries, before the node has a link. Any other stops the node when the pass reaches it. Nothing repairs or erases that entry.
 - The operators' guards read `is_complete` and `has_settled_shares`, which wait for the pass.
-- **What is weaker:** until then, inventories and queries list an unchecked share, and peers count it as held. That [could authorize an erasure](bug-unchecked-share-authorized-an-erasure.md), and no longer does. A running node has the same gap between two scrubs, which took 35 hours and now takes one.
+- **What is weaker:** until then, inventories and queries list an unchecked share, and peers count it as held. That [could authorize an erasure](bugs/unchecked-share-authorized-an-erasure.md), and no longer does. A running node has the same gap between two scrubs, which took 35 hours and now takes one.
 
 ## Rebuild
 

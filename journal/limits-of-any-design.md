@@ -16,8 +16,8 @@ Each test asserts the limit, so it fails if the behaviour changes.
 ## What the arguments do not cover
 
 - **Snapshots.** The argument holds for signing protocols whose safety needs unrepeated randomness, as FROST and both ECDSA protocols do. Deterministic nonces with proofs of their derivation
-  [would resist it](bug-stolen-and-resumed-memory.md). Fresh entropy for each request would leave only the sessions that are open in the snapshot, for one more round trip.
-- **Stolen memory.** The argument is about an active thief. New TLS sessions before each refresh would stop one who only records; that [was built and failed](bug-tls-sessions-outlive-a-refresh.md).
+  [would resist it](bugs/stolen-and-resumed-memory.md). Fresh entropy for each request would leave only the sessions that are open in the snapshot, for one more round trip.
+- **Stolen memory.** The argument is about an active thief. New TLS sessions before each refresh would stop one who only records; that [was built and failed](bugs/tls-sessions-outlive-a-refresh.md).
   The window for that thief is 71 minutes. Replacing the node ends both.
 - **Status.** A node could relay 3 holders' signatures of a client's nonce. A client that verifies those is an SDK; the limit concerns clients that verify nothing.
 - **Earlier content.** A checksum tree would detect a stale page beside a current root. The device can return the root's earlier content too. In both cases the peers repair the share.

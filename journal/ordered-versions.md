@@ -2,7 +2,7 @@
 
 **Problem.** A number was its predecessor's plus 1. After a restore of all holders, a refresh got a number that an older version already had, or a lower one.
 If backups brought that version back, it outranked the refresh. Three fixes compared the unsigned times at which holders had stored a version
-([first](bug-settled-backups-undid-a-refresh.md), [second](bug-repaired-holders-undid-a-refresh.md), [third](bug-restored-move-undid-a-refresh.md)).
+([first](bugs/settled-backups-undid-a-refresh.md), [second](bugs/repaired-holders-undid-a-refresh.md), [third](bugs/restored-move-undid-a-refresh.md)).
 They left 4 ways to undo a refresh, and 2 ways in which one ordinary restore changed every holder's share.
 
 ## Rules

@@ -19,7 +19,7 @@ The Python tests, the transcripts and the alert tests were not read.
 
 | Test | Change |
 |---|---|
-| `stalled_sessions_and_the_requests_behind_them_end` | It undoes [an earlier fix](bug-stalled-sessions-kept-slots.md): 39 of 48 requests get `overloaded` from idle nodes, where all got `unavailable`. Both are retryable, and the key cannot sign either way |
+| `stalled_sessions_and_the_requests_behind_them_end` | It undoes [an earlier fix](bugs/stalled-sessions-kept-slots.md): 39 of 48 requests get `overloaded` from idle nodes, where all got `unavailable`. Both are retryable, and the key cannot sign either way |
 | The simulator's check of T4 | 3 signers need a durable event, instead of all. It now requires that event to have the request |
 | `conditions.rs` | A node with a faulty disk stays ready. The tests require its fault to be the cluster's only problem |
 | `runs_background_jobs_on_at_most_eight_threads`; the pacing levels | They follow new constants. No test bounds the background threads of a small machine any more |
