@@ -157,3 +157,8 @@ With IFMA, a quarter of `givre`'s time is 302 µs, of which our cryptography tak
 
 The audit log alone exceeds what either target leaves, so no tuning reaches them at this rate. Only requests that share their HTTP call, client signature and audit record could. Key creation and the repair of a share were measured,
 but not profiled again.
+
+## Two series of `brief` without IFMA
+
+Three runs that alternated with 35302c95 took 2,213, 2,281 and 2,288 µs at 759de705, against 3,420, 3,417 and 3,568: a ratio of 0.67, as at b71591ed. Their maxima were 20.2, 15.9 and 17.1 ms.
+An earlier series on another host, without a baseline, had 2,447 to 2,537 µs and maxima of 34 to 35 ms. So the ADX back end's 5% does not show in the ratio, and what offsets it is unknown.
