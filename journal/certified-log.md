@@ -87,7 +87,7 @@ cluster, as before; that now needs a fork too.
 ### State that grows by appending
 
 The state digest hashes the heads and the uncommitted changes. Peers and SDKs name entries at doubling distances, and get what follows the newest known one.
-Each write appends only new changes and the vote. The figures are in `docs/scaling.md`.
+Each write appends only new changes and the vote. The figures are in `docs/reference/scaling.md`.
 
 | Option | Result |
 |---|---|

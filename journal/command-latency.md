@@ -2,7 +2,7 @@
 
 Every command was timed against a local cluster of 48 nodes with 60,000 and 600,000 keys, and of 1,000 nodes. The 32-core
 machine was shared, with a load average of 70 to 140, so only the comparisons that alternate are reliable.
-`docs/cli.md` has the current table.
+`docs/reference/cli.md` has the current table.
 
 ## A fixed cost of 50 ms
 

@@ -10,7 +10,7 @@ needs. While all 5 holders are up, 2 corrupt ones are a minority.
 
 Section 9 of DKLs23 needs only a PRF, has two rounds and no presignatures, and works on the existing Shamir shares. Its cost is that it
 has only a provisional theorem, and that it needs every holder, so the three-holder protocol must remain as a fallback.
-`docs/ecdsa-five-holders.md` has the argument. A second model compared the code with the paper and found no blocking fault. It found that
+`docs/internals/ecdsa-five-holders.md` has the argument. A second model compared the code with the paper and found no blocking fault. It found that
 no test covered a late replay or a returning boot ID, and that the docs understated how long stolen memory reveals seeds. Both are fixed.
 
 ## Direct or relayed nonce points

@@ -1,7 +1,7 @@
 # Import and backup
 
 A custodian with 60,000 funded keys could not adopt the product, and 3 lost disks destroyed keys for good. [key-seeds.md](key-seeds.md) has
-the decisions about key IDs, and [docs/transfer-protocol.md](../docs/transfer-protocol.md) the protocols.
+the decisions about key IDs, and [docs/internals/transfer-protocol.md](../docs/internals/transfer-protocol.md) the protocols.
 
 ## Options
 

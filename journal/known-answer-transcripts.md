@@ -14,7 +14,7 @@ keymend-crypto passed, because a signature is valid with any masks.
 | A statistical test per mask | It covers only the masks that someone lists |
 | A second implementation from a written specification | Chosen |
 
-The docs lacked the labels, the byte orders and the order of random draws, so docs/transcripts.md was written first, from the crate.
+The docs lacked the labels, the byte orders and the order of random draws, so docs/internals/transcripts.md was written first, from the crate.
 The Python code follows that page with affine points and plain integers, including Elligator 2 and `GF(2^128)`; only BLAKE3 and
 SHA-2 come from libraries. Its first output matched the crate in all 262 values, on both back ends. One model wrote both the page and
 the Python code, so an error of design would be in all three.

@@ -110,7 +110,7 @@ A zone of 16 was rebuilt among 48 nodes with 6,250 shares each, at 2,000 signatu
 
 ### Full size
 
-In one run on 48 machines ([figures](../docs/scaling.md#a-million-shares-per-node)), three rebuilds took 10.7 to 13.1 s. **The one in a flapping zone took 54.5 s.** The replacement's counters show:
+In one run on 48 machines ([figures](../docs/reference/scaling.md#a-million-shares-per-node)), three rebuilds took 10.7 to 13.1 s. **The one in a flapping zone took 54.5 s.** The replacement's counters show:
 
 | Seconds | Received per second | Its CPU, cores |
 |---|---|---|

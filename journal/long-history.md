@@ -23,7 +23,7 @@ loaded every state with its signatures, which real nodes no longer do. They now 
 
 ## Results
 
-One busy Ice Lake machine, optimized builds without LTO. The changes were not timed separately. `docs/scaling.md` has the figures of serving nodes.
+One busy Ice Lake machine, optimized builds without LTO. The changes were not timed separately. `docs/reference/scaling.md` has the figures of serving nodes.
 
 | One node on 8 reserved cores | 42ad64d7, one run | Now |
 |---|---|---|

@@ -24,7 +24,7 @@ Stored changes must keep their meaning, and deployed clients must derive the sta
 | Ties and omitted records use one restriction | None | **Built** |
 
 Digests give another state exactly where they would help, so they need a release that may stop older clients. Until then, the gaps that
-`docs/threat-model.md` lists for outdated files remain.
+`docs/internals/threat-model.md` lists for outdated files remain.
 
 A record type now states its rank and what it forbids (`cluster/subject.rs`). Before the change, a test hashed the result of every query
 after every batch of seeded histories with ties, outdated rotations, adoptions and liftings. The new merge gives the same hash for

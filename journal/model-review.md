@@ -6,7 +6,7 @@ rustls, hyper and h2, and in `keymend-protocol` the modules `link`, `deal`, `set
 `authorize`, the merge of changes and the signer's side of `sign`. This is a model review, not an audit.
 
 A [second review](#second-review) read the rest, and the texts of the standards.
-[ecdsa.md](../docs/ecdsa.md#sources) lists the ECDSA sources.
+[ecdsa.md](../docs/internals/ecdsa.md#sources) lists the ECDSA sources.
 
 No way was found to learn a share, to get a signature without a client's request, or to panic a node.
 
@@ -40,7 +40,7 @@ run without their fixes, and failed.
   tests on small-order, mixed-order and endomorphism-related points, extreme split scalars and all tag bytes found
   nothing. The deferred reductions of the ECDSA kernel also hold.
 - 512 OTs seemed to rest on one second-hand figure. A plain union bound over the guessed sets gives only about 44 bits.
-  Charging each guessed bit inside the Fourier product gives 90 ([ecdsa.md](../docs/ecdsa.md)), so the count stays.
+  Charging each guessed bit inside the Fourier product gives 90 ([ecdsa.md](../docs/internals/ecdsa.md)), so the count stays.
 - Concurrent requests seemed able to test several bits of `Δ`. One lock covers check 1 and the destruction.
 - Failed fsyncs seemed able to lose erasures. The store writes all pending zeros again, and evicts the page cache on load.
 
@@ -53,7 +53,7 @@ texts:
 | Text | Result |
 |---|---|
 | BIP 445, draft 0.14.1 in bitcoin/bips | **Mismatch.** The code followed 0.6.0. Later drafts hash the signer count and the sign of the shares into the nonce coefficient. No attack is known here, since the count is always 3 and the record digest fixes the key. Now follows 0.14.1, and passed its vectors for up to 5 participants. The signer omits the optional check of its own share |
-| The requirements of RFC 9591, in the editors' copy of the draft | The differences are those in [cryptography.md](../docs/cryptography.md#frost). That the RFC prescribes cofactored verification was not stated |
+| The requirements of RFC 9591, in the editors' copy of the draft | The differences are those in [cryptography.md](../docs/internals/cryptography.md#frost). That the RFC prescribes cofactored verification was not stated |
 | BIP 32 (public derivation, serialization), BIP 340 (verification), BIP 341 (output key) | No mismatch |
 | The KMS service model of botocore 1.45.14 | **Mismatch.** `CustomerMasterKeySpec` has no value for Ed25519, and is now omitted. SigV4 is computed by AWS's own crate; its specification was not read |
 | The API documentation of rustls, hyper and `secp256k1` for the options in use, and fsync(2) | No mismatch. The documentation of h2 was not read |

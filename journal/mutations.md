@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each of the 31 rules in [guarantees.md](../docs/guarantees.md) has a test, but a test that was never seen to fail proves
+Each of the 31 rules in [guarantees.md](../docs/internals/guarantees.md) has a test, but a test that was never seen to fail proves
 little. `mutations/` therefore has patches that remove or weaken a rule, each with the one test that must then fail.
 
 The patches are written for the rules. Generated mutants were not tried: the losses that matter, such as erasing a share one
@@ -44,7 +44,7 @@ successful kill does not show that a test kills reliably.
 ## The simulator and the known key losses
 
 The three protocol variants that lose a key in the abstract model, and a fourth, each fail a directed test. The random
-simulator also finds all four; [simulation.md](../docs/simulation.md#results) has the counts, from commit 9f43e5d. Erasing on
+simulator also finds all four; [simulation.md](../docs/internals/simulation.md#results) has the counts, from commit 9f43e5d. Erasing on
 the commit acknowledgements is the hardest to find, so the 300 seeds of `cargo test` would miss it without its directed test.
 
 ## Limits

@@ -51,7 +51,7 @@ refreshed and signed on the new nodes, and its node refused their data directory
 
 **A node's replacement by the runbook**, on 7 nodes at 300 signatures/s, gave the same result on both commits. The critical alert fired after 147 and
 139 s. A verified report then took 5 commands and one handover, and a zone one proposal. Wrong node IDs, mistyped keys and swapped keys were refused.
-A report that was signed again from [its specification](../docs/recovery-report.md) verified, and was rejected with one wrong share on either curve.
+A report that was signed again from [its specification](../docs/internals/recovery-report.md) verified, and was rejected with one wrong share on either curve.
 None of 119,517 requests failed. The slowest took 266 and 670 ms; the second run's late requests all preceded the replacement.
 
 | Finding | Frequency | Cause |

@@ -15,7 +15,7 @@ reached only Rust. It listed 9 to 15 times slower than Rust, and signed a batch 
 | Native classes for keys and signatures | Not built. Data classes keep equality, `pickle` and `dataclasses.asdict`, and listing is within its target with them |
 
 The blocking client runs the coroutines of `AsyncClient` with a wait that never suspends, so each method exists once.
-[performance.md](../docs/performance.md#python) has the figures. Threads cost 3 times the CPU of asyncio tasks; I did not profile that.
+[performance.md](../docs/reference/performance.md#python) has the figures. Threads cost 3 times the CPU of asyncio tasks; I did not profile that.
 
 ## Pitfalls
 

@@ -9,8 +9,8 @@ found to learn a key within the threat model, to sign without a client's request
 ## What was compared
 
 The sources were DKLs23 (section 9, functionality 3.5, protocols 3.6 and 5.2, and section 5.1), the design rules S1, S3, S8, S9, S10
-and T4, and the specifications [ecdsa-five-holders.md](../docs/ecdsa-five-holders.md), [ecdsa-vole.md](../docs/ecdsa-vole.md) and
-[transcripts.md](../docs/transcripts.md). The adversary was a rushing pair of holders that includes the coordinator, with corrupt
+and T4, and the specifications [ecdsa-five-holders.md](../docs/internals/ecdsa-five-holders.md), [ecdsa-vole.md](../docs/internals/ecdsa-vole.md) and
+[transcripts.md](../docs/internals/transcripts.md). The adversary was a rushing pair of holders that includes the coordinator, with corrupt
 non-holders and control of the network, during restarts, refreshes, clock steps and late job results.
 
 | Part | Commit | Code |

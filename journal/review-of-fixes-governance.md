@@ -47,4 +47,4 @@ that were enrolled again after a tie, and a proposal can be submitted without it
 
 For the second row, a field that names the predecessor was considered. It needs a new format, a second merge rule beside that of 0.1.0,
 and both in each SDK. The larger step needs none of these. It does not protect narrowed permissions or the revocations of 0.1.0, so the
-CLI still refuses to change permissions offline. docs/threat-model.md lists what remains.
+CLI still refuses to change permissions offline. docs/internals/threat-model.md lists what remains.

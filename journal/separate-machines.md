@@ -42,7 +42,7 @@ Even with free tunnels, 96 cores allow 64,000/s at that cost; with them, about 3
 
 ## The same faults at 4932b60a
 
-[scaling.md](../docs/scaling.md#48-machines-with-2-cores) has the figures: 3,986, 404 and 126 late requests in three runs, and 6,582 in a cut of 5 minutes. **That is worse than the run above** for the cut and the zone's rebuild.
+[scaling.md](../docs/reference/scaling.md#48-machines-with-2-cores) has the figures: 3,986, 404 and 126 late requests in three runs, and 6,582 in a cut of 5 minutes. **That is worse than the run above** for the cut and the zone's rebuild.
 The machines differ, so these runs cannot separate the code from the hosts. In the first two, nodes 44 and 17 lost 1.0 to 1.2 and 0.6 cores to steal time, and in the third node 44 lost 0.75.
 One of the two holds 591 of 591, 154 of 164 and 66 of 70 of the keys with a late request; by chance it would be a fifth. In the long cut, nodes 22 and 29 lost 0.9 and 0.8 cores, and hold the three keys with the most late requests.
 

@@ -79,7 +79,7 @@ but would also make all nodes of one machine busy at once. A longer sleep of an 
 
 ## Result
 
-[Against 35302c95](../docs/performance.md#scenarios), with the audit log's ring and the 20 messages, `brief` took 2,487, 2,489 and 2,506 µs instead of 3,644, 3,720 and 3,735, without IFMA.
+[Against 35302c95](../docs/reference/performance.md#scenarios), with the audit log's ring and the 20 messages, `brief` took 2,487, 2,489 and 2,506 µs instead of 3,644, 3,720 and 3,735, without IFMA.
 Its maxima were 21, 17 and 59 ms; the cause of the last was not examined. These got worse:
 
 | | 35302c95 | b71591ed |

@@ -2,7 +2,7 @@
 
 **Problem.** The planner left five-holder ECDSA for a delay of 20 ms, kept readmitting a zone that was 150 ms slow, and waited for OT setups that five holders
 do not use. Its windows were per protocol, so slow pairs, pair loads, a starvation limit, slot release and requeueing had to isolate keys from each other.
-[signing.md](../docs/signing.md#choosing-signers-and-hedging) describes the replacement.
+[signing.md](../docs/internals/signing.md#choosing-signers-and-hedging) describes the replacement.
 
 ## Results
 

@@ -4,7 +4,7 @@
 
 At 04cd142, `Node` had 405 methods in 49 files, and each could change every field. All 13 subsystems called each other in one
 cycle. Every timer, job and write continued in a closure, so nobody could print what a stuck node waited for, and the decisions
-that erase shares could be tested only through a whole cluster. [architecture.md](../docs/architecture.md) describes the result.
+that erase shares could be tested only through a whole cluster. [architecture.md](../docs/internals/architecture.md) describes the result.
 
 ## Method
 

@@ -20,7 +20,7 @@ We did not have the papers, so the argument below stands alone. It replaces "BLA
 
 ## Argument
 
-**Corrupt sender.** Steps A to C of `docs/ecdsa-vole.md` hold for arbitrary tables `T_i(d)`, so they do not depend on the trees' hash. The columns must hide `β`.
+**Corrupt sender.** Steps A to C of `docs/internals/ecdsa-vole.md` hold for arbitrary tables `T_i(d)`, so they do not depend on the trees' hash. The columns must hide `β`.
 Block `b` has one seed that the sender lacks, uniform and used only through `H`. Its 5 inputs `z` under the key `k ⊕ b` are distinct and uniform, so `E(z) ⊕ z` is uniform, up to
 the switching term of 5 blocks, until a query to `E` or its inverse under that key hits one of them. The honest receiver's nonce makes `k` and `w` fresh. A query tests 5 candidates of one seed.
 

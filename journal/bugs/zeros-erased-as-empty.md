@@ -41,7 +41,7 @@ too; `large_batches_leave_no_zeros` shows that they do not.
 | `write_entry` | A destroyed key | `journal/bugs/erasure-despite-cancellation.md` |
 | `salvage_shares` | Nothing | It sets the share file aside before it replaces a share |
 
-Two misreads remain undetectable, as `docs/storage.md` says: an earlier content of a block, and zeros in only a part of a page.
+Two misreads remain undetectable, as `docs/internals/storage.md` says: an earlier content of a block, and zeros in only a part of a page.
 
 ## Every place that overwrites or unlinks an audit file
 

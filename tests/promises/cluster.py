@@ -1,4 +1,4 @@
-"""A cluster of local processes, operated with the commands of docs/deployment.md."""
+"""A cluster of local processes, operated with the commands of docs/manual/deployment.md."""
 
 import os
 import shutil

@@ -1,4 +1,4 @@
-"""Placement and certificates, computed from a cluster file as docs/api.md specifies."""
+"""Placement and certificates, computed from a cluster file as docs/reference/api.md specifies."""
 
 import json
 

@@ -1,4 +1,4 @@
-"""The byte encodings of docs/api.md."""
+"""The byte encodings of docs/reference/api.md."""
 
 import hashlib
 

@@ -43,7 +43,7 @@ def check_bulk_requests(history: History) -> Iterator[Finding]:
 
 
 def check_retryable_flags(history: History) -> Iterator[Finding]:
-    """Each error has the `retryable` that docs/api.md specifies for its code."""
+    """Each error has the `retryable` that docs/reference/api.md specifies for its code."""
     for event in history.get_events("sign", "create", "refresh", "get"):
         for error in (outcome["error"] for outcome in event["outcomes"] if "error" in outcome):
             if error["code"] not in ("timeout", "connection"):

@@ -16,7 +16,7 @@ from recorder import Recorder, wait_until
 NAMESPACE = "promises"
 # V3: holders resume an interrupted settlement after at most 20 s.
 SETTLEMENT_TIMEOUT_S = 30
-# A node knows which shares its peers lack within about 4 s (docs/monitoring.md).
+# A node knows which shares its peers lack within about 4 s (docs/reference/monitoring.md).
 INVENTORY_TIMEOUT_S = 5
 BATCH_SIZE = 20
 # A function, and the delay in seconds between its calls.

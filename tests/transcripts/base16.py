@@ -1,4 +1,4 @@
-"""The base-16 VOLE, from docs/ecdsa-vole.md and docs/transcripts.md.
+"""The base-16 VOLE, from docs/internals/ecdsa-vole.md and docs/internals/transcripts.md.
 
 A party that lacks a node of a tree omits it here. The crate uses a wrong value instead.
 """

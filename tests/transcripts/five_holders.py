@@ -1,4 +1,4 @@
-"""The honest-majority protocol of DKLs23, from docs/ecdsa-five-holders.md."""
+"""The honest-majority protocol of DKLs23, from docs/internals/ecdsa-five-holders.md."""
 
 from itertools import combinations
 from math import prod

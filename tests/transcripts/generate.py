@@ -1,4 +1,4 @@
-"""Writes the known-answer transcripts. See docs/transcripts.md."""
+"""Writes the known-answer transcripts. See docs/internals/transcripts.md."""
 
 import argparse
 import sys

@@ -1,4 +1,4 @@
-"""The pairwise setup, from docs/ecdsa-vole.md and docs/transcripts.md."""
+"""The pairwise setup, from docs/internals/ecdsa-vole.md and docs/internals/transcripts.md."""
 
 from collections.abc import Callable
 from dataclasses import dataclass

@@ -1,4 +1,4 @@
-"""Creation, resharing and repair, from docs/cryptography.md and docs/transcripts.md."""
+"""Creation, resharing and repair, from docs/internals/cryptography.md and docs/internals/transcripts.md."""
 
 import hashlib
 from itertools import combinations

@@ -1,4 +1,4 @@
-"""The three rounds of DKLs23, from docs/ecdsa.md and docs/transcripts.md."""
+"""The three rounds of DKLs23, from docs/internals/ecdsa.md and docs/internals/transcripts.md."""
 
 import hmac
 from itertools import permutations

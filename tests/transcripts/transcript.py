@@ -1,4 +1,4 @@
-"""The random streams, the basic encodings and the line format of docs/transcripts.md."""
+"""The random streams, the basic encodings and the line format of docs/internals/transcripts.md."""
 
 import hashlib
 

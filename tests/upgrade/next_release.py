@@ -2,7 +2,7 @@
 
 Usage: next_release.py SOURCE_DIRECTORY [--check]
 
-The edits are those that docs/development.md asks of a real release.
+The edits are those that docs/internals/development.md asks of a real release.
 """
 
 import os

@@ -516,7 +516,7 @@ def test_gateway_verifies_the_certificate_of_its_ethereum_node(custodian, tmp_pa
 
 
 def test_documented_commands_protect_a_wallet(tmp_path):
-    document = (Path(__file__).parents[2] / "docs" / "cosigner.md").read_text()
+    document = (Path(__file__).parents[2] / "docs/reference/cosigner.md").read_text()
     section = document.split("\n## Protect a wallet\n")[1].split("\n## ")[0]
     script = "".join(re.findall("```sh\n(.*?)```", section, re.DOTALL))
     with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -19,7 +19,7 @@ pub const COSIGNATURE_HEADER: &str = "keymend-cosignatures";
 
 /// Signing requests whose IDs and expiry are fixed, so that co-signers can approve them.
 ///
-/// It lacks the client's signature, so it authorizes nothing. `docs/api.md` specifies its JSON form.
+/// It lacks the client's signature, so it authorizes nothing. `docs/reference/api.md` specifies its JSON form.
 /// Decoding fails if the expiry is more than 5 minutes ahead.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "PreparedBatchBody", into = "PreparedBatchBody")]

@@ -1,7 +1,7 @@
 //! JSON types of the keymend HTTP API, and the files that a client needs.
 //!
 //! The node and the SDK share these types. Each converts to and from its counterpart in
-//! [`keymend_types::api`]. `docs/api.md` specifies the routes and the request signature.
+//! [`keymend_types::api`]. `docs/reference/api.md` specifies the routes and the request signature.
 
 mod cosignature;
 mod decode;

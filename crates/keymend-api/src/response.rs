@@ -297,7 +297,7 @@ pub struct InspectionPageBody {
     pub next_cursor: Hex,
     /// Whether no further key matches at present.
     pub is_last: bool,
-    /// Replaces `keys` for the filter `report`; see `docs/recovery-report.md`.
+    /// Replaces `keys` for the filter `report`; see `docs/internals/recovery-report.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub report_part: Option<Box<SignedPart>>,

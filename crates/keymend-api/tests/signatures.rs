@@ -1,4 +1,4 @@
-//! ECDSA response fields, and the test vectors of `docs/api.md`.
+//! ECDSA response fields, and the test vectors of `docs/reference/api.md`.
 
 use bytes::Bytes;
 use keymend_api::{
@@ -12,7 +12,7 @@ use keymend_types::cluster::{Cell, Layout, Member, Placement};
 use keymend_types::key::KeyDescriptor;
 use keymend_types::{ClusterId, NodeId, RequestId, Seed};
 
-const DOCUMENT: &str = include_str!("../../../docs/api.md");
+const DOCUMENT: &str = include_str!("../../../docs/reference/api.md");
 const CLUSTER_ID: ClusterId = ClusterId([0x11; 16]);
 
 /// Node `n` of 24 is in zone `z(n mod 3)`; cell 1 has the first 12 nodes.
@@ -62,7 +62,7 @@ fn documented_vectors_are_current() {
         ),
     ];
     let missing: Vec<_> = expected_lines.iter().filter(|line| !DOCUMENT.contains(*line)).collect();
-    assert!(missing.is_empty(), "docs/api.md lacks {missing:#?}");
+    assert!(missing.is_empty(), "docs/reference/api.md lacks {missing:#?}");
 }
 
 /// P1: libsecp256k1 supplies the expected recovery ID and DER encoding.

@@ -3,7 +3,7 @@
 //! It distrusts the client. For each request it recomputes the signing requests from the
 //! transaction, lists the transaction's effects, finds a rule for each, and makes the amounts durable
 //! in its ledger before it releases a co-signature. It denies whatever it cannot decode.
-//! `docs/cosigner.md` describes the rules, and `journal/cosigner.md` the attacks behind them.
+//! `docs/reference/cosigner.md` describes the rules, and `journal/cosigner.md` the attacks behind them.
 
 mod amount;
 pub mod approval;

@@ -1,4 +1,4 @@
-//! A Schnorr proof that one party knows many shares. `docs/recovery-report.md` has the argument.
+//! A Schnorr proof that one party knows many shares. `docs/internals/recovery-report.md` has the argument.
 //!
 //! For shares `s_j` with the public shares `P_j`, and the digest `d` of the statement:
 //!

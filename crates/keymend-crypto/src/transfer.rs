@@ -1,7 +1,7 @@
 //! Dealings that enter or leave the cluster: an import, a backup and a restore.
 //!
 //! Each is a Feldman dealing whose sub-shares are encrypted to their 5 recipients. The caller
-//! authenticates the dealer and the recipients' keys. `docs/transfer-protocol.md` has the steps.
+//! authenticates the dealer and the recipients' keys. `docs/internals/transfer-protocol.md` has the steps.
 
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;

@@ -1,7 +1,7 @@
 //! Runs scenarios against a keymend cluster, and checks the record against the promises.
 //!
-//! This program combines shares into keys, so it is for test clusters only. `docs/testing.md`
-//! describes the commands, and `docs/guarantees.md` defines identifiers such as P2.
+//! This program combines shares into keys, so it is for test clusters only. `docs/internals/testing.md`
+//! describes the commands, and `docs/internals/guarantees.md` defines identifiers such as P2.
 
 mod alarm_log;
 mod algebra;

@@ -1,4 +1,4 @@
-//! A node's configuration file. `docs/configuration.md` describes every option.
+//! A node's configuration file. `docs/reference/configuration.md` describes every option.
 
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};

@@ -1,4 +1,4 @@
-//! Prometheus metrics. `docs/monitoring.md` lists them. No label contains a key ID.
+//! Prometheus metrics. `docs/reference/monitoring.md` lists them. No label contains a key ID.
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Debug};

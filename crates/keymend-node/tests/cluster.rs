@@ -161,7 +161,7 @@ async fn metrics_and_audit_log_record_signatures() {
     assert!(!metrics.contains(&key_ids[0].to_string()));
 
     // The alert rules, the dashboard and the manual name only metrics that exist.
-    for path in ["deploy/alerts.yml", "deploy/dashboard.json", "docs/monitoring.md"] {
+    for path in ["deploy/alerts.yml", "deploy/dashboard.json", "docs/reference/monitoring.md"] {
         let text =
             fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap();
         let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');

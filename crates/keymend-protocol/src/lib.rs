@@ -2,7 +2,7 @@
 //!
 //! This crate performs no I/O and reads no clock. A driver passes time, randomness and events to
 //! [`Node`] and executes the [`Action`]s that it emits, so the simulator runs the production logic.
-//! Identifiers such as T3 or R6 name the rules in `docs/guarantees.md`.
+//! Identifiers such as T3 or R6 name the rules in `docs/internals/guarantees.md`.
 
 mod action;
 pub mod api;

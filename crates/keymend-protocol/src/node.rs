@@ -502,19 +502,19 @@ impl Node {
             }
             Event::PeerConnected { peer, boot_id } => self.handle_peer_connected(peer, boot_id),
             Event::PeerDisconnected(peer) => self.handle_peer_disconnected(peer),
-            Event::PeerConditionChanged => self.health.review_holder_counts(context),
+            Event::PeerConditionChanged => self.health.update_holder_counts(context),
             Event::ClusterChanged { has_new_cell_peer, have_omissions_changed } => {
                 self.erasures.handle_cluster_change(context);
                 reconciler.reopen_recovery(context, has_new_cell_peer);
                 if has_new_cell_peer {
-                    self.health.review_holder_counts(context);
+                    self.health.update_holder_counts(context);
                 }
-                reconciler.void_unreadable_inventories(context, have_omissions_changed);
+                reconciler.invalidate_unreadable_inventories(context, have_omissions_changed);
                 if context.state == NodeState::UpgradeRequired {
                     self.health.announce_condition(context, reconciler);
                 }
                 self.lifecycle.transfers.observe_recovery_set(context);
-                self.catalog.review_layouts(context);
+                self.catalog.update_layouts(context);
             }
             // The answers to the requests that the closed links have ended come first.
             Event::Fenced => context.actions.push_back(Action::Exit),
@@ -629,7 +629,7 @@ impl Node {
         self.catalog.handle_peer_connected(&mut self.context, peer);
         self.reconciler.handle_peer_connected(&mut self.context, peer, boot_id);
         self.audit_witness.handle_peer_connected(&mut self.context, peer, boot_id);
-        self.health.review_holder_counts(&mut self.context);
+        self.health.update_holder_counts(&mut self.context);
     }
 
     /// Called when `peer` has no link any more, or an attempt to connect to it failed.
@@ -651,7 +651,7 @@ impl Node {
         self.reconciler.exchange_inventories(&mut self.context);
         self.reconciler
             .watch_unsettled_keys(&mut self.context, self.lifecycle.dealings.timeout.get());
-        self.health.review_health(&mut self.context, &self.reconciler, &self.signing);
+        self.health.update_health(&mut self.context, &self.reconciler, &self.signing);
         self.erasures.handle_tick(&mut self.context, &self.reconciler);
         self.sweep.start_sweep(&mut self.context, &self.reconciler);
         self.scrub.handle_tick(&mut self.context);

@@ -175,14 +175,14 @@ impl NodeView<'_> {
             is_complete: self.reconciler.is_recovery_complete(self.context)
                 && !self.reconciler.is_awaiting_catalog(self.context)
                 && self.scrub.has_verified_loaded_shares(),
-            is_catalog_unchecked: self.context.may_overlook_rows(),
+            is_catalog_unchecked: self.context.may_have_undiscovered_rows(),
             // T7: the guards read this, and a destruction can still be cancelled.
             has_settled_shares: health::has_settled_shares(self.context, self.reconciler)
                 && self.scrub.has_verified_loaded_shares()
                 && self.reconciler.list_missing_shares(self.context).next().is_none(),
             repaired: self.reconciler.repaired_keys.len(),
             pending: self.reconciler.count_pending_range_keys(self.context),
-            unheard_peers: self.reconciler.list_unheard_peers(self.context).collect(),
+            unheard_peers: self.reconciler.list_unsynchronized_peers(self.context).collect(),
             last_repair_ms: self.reconciler.last_repair_at.map(count_milliseconds),
             approval_ms: self.context.gossip.approved_at.map(count_milliseconds),
             uptime_ms: count_milliseconds(self.context.get_now()),

@@ -2,7 +2,7 @@
 //!
 //! [`Cluster`] replaces the transport, the store, the worker threads and the clocks with one event
 //! queue in virtual time. [`run_seed`] subjects one to random faults and checks the promises P1 to
-//! P8 of `docs/guarantees.md` after every event. All randomness derives from one seed.
+//! P8 of `docs/internals/guarantees.md` after every event. All randomness derives from one seed.
 
 mod campaign;
 mod check;

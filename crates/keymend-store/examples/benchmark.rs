@@ -1,4 +1,4 @@
-//! Measures the share store and the audit log on Linux. See `docs/storage.md`.
+//! Measures the share store and the audit log on Linux. See `docs/internals/storage.md`.
 //!
 //! Usage: `benchmark load RECORD_COUNT | create STORE_COUNT | audit`. `TMPDIR` selects the disk.
 

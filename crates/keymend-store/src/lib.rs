@@ -1,6 +1,6 @@
 //! Everything that a keymend node keeps on disk.
 //!
-//! The crate is synchronous, and keys and values are opaque bytes. `docs/storage.md` specifies the
+//! The crate is synchronous, and keys and values are opaque bytes. `docs/internals/storage.md` specifies the
 //! file formats.
 //!
 //! ```

@@ -1,7 +1,7 @@
 //! What keymend's nodes and clients share: identifiers, requests, key records and cluster state.
 //!
 //! A client verifies a node's answers with the code that the nodes use among themselves. This crate
-//! performs no I/O and reads no clock. Identifiers such as T3 name the rules in `docs/guarantees.md`.
+//! performs no I/O and reads no clock. Identifiers such as T3 name the rules in `docs/internals/guarantees.md`.
 
 pub mod api;
 pub mod attempts;

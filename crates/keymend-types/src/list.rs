@@ -63,7 +63,7 @@ impl Cursor {
         decode_fields().ok_or_else(|| reject_cursor(bytes))
     }
 
-    /// Returns the encoding that `docs/api.md` specifies.
+    /// Returns the encoding that `docs/reference/api.md` specifies.
     pub fn encode(&self) -> Bytes {
         let Self { layout, cell_offset, after } = self;
         let [number, cell_offset] = [layout.number, *cell_offset as u32].map(u32::to_be_bytes);

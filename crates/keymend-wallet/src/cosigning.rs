@@ -1,4 +1,4 @@
-//! The requests to `keymend cosigner serve`. `docs/cosigner.md` specifies them.
+//! The requests to `keymend cosigner serve`. `docs/reference/cosigner.md` specifies them.
 
 use std::time::Duration;
 

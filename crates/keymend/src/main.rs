@@ -1,6 +1,6 @@
 //! The `keymend` executable: a node, and the commands of clients and operators.
 //!
-//! `docs/cli.md` describes every command and the exit codes.
+//! `docs/reference/cli.md` describes every command and the exit codes.
 
 mod addresses;
 mod allocator;

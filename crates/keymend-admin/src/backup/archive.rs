@@ -1,4 +1,4 @@
-//! The archive: a directory whose format `docs/backup-format.md` specifies. It never changes.
+//! The archive: a directory whose format `docs/internals/backup-format.md` specifies. It never changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};

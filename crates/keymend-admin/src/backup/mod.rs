@@ -1,7 +1,7 @@
 //! Exports keys to an archive for 5 custodians, checks it, and restores keys from it.
 //!
 //! A restore is an [import](crate::import) with [`propose_restore`], [`open_restore`] and
-//! [`deal_archived_keys`] as its steps, and [`propose_enabling`] at its end. `docs/backup.md` describes them.
+//! [`deal_archived_keys`] as its steps, and [`propose_enabling`] at its end. `docs/manual/backup.md` describes them.
 
 mod archive;
 pub(crate) mod carryover;

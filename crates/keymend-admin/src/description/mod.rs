@@ -132,7 +132,7 @@ pub(crate) fn describe_record(record: &Record, state: &ClusterState) -> Vec<Stri
         Record::AcceptKeyRisk(risk) => format!(
             "ACCEPT {}, at most: without the disk of node {}, {}. A waiting key signs again when \
              those nodes return with their disks, and a lost key only if an old disk is salvaged.",
-            if risk.lost_key_count > 0 || risk.may_overlook_keys {
+            if risk.lost_key_count > 0 || risk.may_have_undiscovered_keys {
                 "THE LOSS"
             } else {
                 "THE OUTAGE"
@@ -199,7 +199,7 @@ pub(crate) fn describe_risk(risk: &KeyRisk) -> String {
             node_ids.join(", ")
         );
     }
-    if risk.may_overlook_keys {
+    if risk.may_have_undiscovered_keys {
         text += ", and any number of keys that no live node knows may be lost";
     }
     text

@@ -2,7 +2,7 @@
 //!
 //! The steps are [`propose_import`], each approver's [`check_import`], [`open_import`], each dealer's
 //! [`deal_shares`], and [`run_import`]. The last three can be repeated, and then handle only the keys
-//! that have not arrived. `docs/import.md` describes them.
+//! that have not arrived. `docs/manual/import.md` describes them.
 
 pub(crate) mod deal;
 mod duplicates;

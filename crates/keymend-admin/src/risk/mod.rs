@@ -51,12 +51,12 @@ pub async fn assess_signing_risk(
     let mut key_ids = list_missing_keys(&state, &inspections);
     let is_counted = |key: &&KeyReport| !is_missing(key) || key.state == KeyState::Unrecoverable;
     key_ids.extend(inspections.values().flatten().filter(is_counted).map(|key| key.key_id));
-    let unheard = &uninformed | &(&members - &inspected);
-    if key_ids.is_empty() && count_placeable_holders(&state, &unheard) == HOLDER_COUNT {
+    let unsynchronized = &uninformed | &(&members - &inspected);
+    if key_ids.is_empty() && count_placeable_holders(&state, &unsynchronized) == HOLDER_COUNT {
         return Ok(Risk::Unknown(format!(
             "nodes {} are unreachable, recovering, replaced or have a wrong clock, so their keys \
              are unknown",
-            format_list(&unheard)
+            format_list(&unsynchronized)
         )));
     }
     Ok(Risk::Keys(key_ids))
@@ -64,9 +64,9 @@ pub async fn assess_signing_risk(
 
 /// Returns whether all holders of a key can be among the nodes that do not know their keys.
 pub fn can_overlook_keys(state: &ClusterState, cluster_status: &ClusterStatus) -> bool {
-    let is_uninformed =
+    let lacks_complete_inventory =
         |node_id: &NodeId| !cluster_status.statuses.get(node_id).is_some_and(knows_its_keys);
-    let uninformed = state.get_nodes().keys().copied().filter(is_uninformed).collect();
+    let uninformed = state.get_nodes().keys().copied().filter(lacks_complete_inventory).collect();
     count_placeable_holders(state, &uninformed) == HOLDER_COUNT
 }
 

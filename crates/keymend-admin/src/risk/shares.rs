@@ -75,25 +75,28 @@ pub async fn assess_share_risk(
         |key: &KeyReport| !list_possible_holders(&state, key.key_id).is_disjoint(fenced);
     let candidates = inspect_nodes(client, cluster_status, &members, &filter, is_affected).await?;
     let inspected: BTreeSet<_> = candidates.keys().copied().collect();
-    let mut unheard = &members - &(&intact & &inspected);
+    let mut unsynchronized = &members - &(&intact & &inspected);
     // K4: nodes that have lost keys name all of them, if the rest of the cell has told them its rows.
     let informed_by_catalog = cluster_status.select_nodes(&unfenced, |status| {
         has_its_shares(status, &state) && !status.recovery.is_catalog_unchecked
     });
-    if inspected.is_subset(&(&intact | &informed_by_catalog)) && !has_majority(&state, &unheard) {
-        unheard = &members - &inspected;
+    if inspected.is_subset(&(&intact | &informed_by_catalog))
+        && !has_majority(&state, &unsynchronized)
+    {
+        unsynchronized = &members - &inspected;
     }
-    risk.summary.may_overlook_keys = count_placeable_holders(&state, &unheard) == HOLDER_COUNT;
+    risk.summary.may_have_undiscovered_keys =
+        count_placeable_holders(&state, &unsynchronized) == HOLDER_COUNT;
     let client_record = client_key.and_then(|key| state.get_clients().get(&key));
     let receives_records =
         client_record.is_some_and(|record| record.has_permission(Permission::Read, None));
     let mut keys = collect_settled_keys(&state, &candidates, receives_records);
     // Replacements that know one key of these holders have inherited the inventory of all such keys.
     let mut holder_sets = keys.values().flat_map(|key| key.settled_versions.values());
-    risk.summary.may_overlook_keys |=
+    risk.summary.may_have_undiscovered_keys |=
         may_have_last_shares && !holder_sets.any(|holders| BTreeSet::from(*holders) == uninformed);
     // A damaged store can have kept that key, and lost another.
-    risk.summary.may_overlook_keys |= may_have_last_shares
+    risk.summary.may_have_undiscovered_keys |= may_have_last_shares
         && !cluster_status
             .select_nodes(&(&uninformed - fenced), |status| status.has_lost_store)
             .is_empty();
@@ -122,7 +125,7 @@ pub async fn assess_share_risk(
 
 /// Returns whether the node has its share of every key that has 3 shares anywhere.
 ///
-/// A node can have overlooked such a key only if 3 of its holders are among the unheard peers. A
+/// A node can have overlooked such a key only if 3 of its holders are among the unsynchronized peers. A
 /// first incarnation with a complete recovery took part in every dealing, and has overlooked none.
 fn has_its_shares(status: &NodeStatus, state: &ClusterState) -> bool {
     let unheard_peers = status.recovery.unheard_peers.iter().copied().collect();

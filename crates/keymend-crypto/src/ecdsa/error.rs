@@ -77,7 +77,7 @@ pub enum FailureClass {
     Unattributed,
 }
 
-/// The checks of the protocol. The discriminant is the number in `docs/ecdsa.md`.
+/// The checks of the protocol. The discriminant is the number in `docs/internals/ecdsa.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Check {
     /// The OT receiver used the same choice bits in every column.

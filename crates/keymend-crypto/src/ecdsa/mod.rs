@@ -1,6 +1,6 @@
 //! Threshold ECDSA on secp256k1 by DKLs23, for any 3 of the 5 holders.
 //!
-//! `docs/ecdsa.md` states the protocol and numbers its nine checks.
+//! `docs/internals/ecdsa.md` states the protocol and numbers its nine checks.
 //!
 //! Each pair of nodes first creates a [`PairSetup`] with [`SetupInitiator`] and
 //! [`SetupResponder`]. It serves every key. On it they compute random VOLEs ahead of time, with

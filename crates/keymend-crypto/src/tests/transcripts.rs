@@ -1,5 +1,5 @@
 //! Compares every message with the output of the Python implementation in `tests/transcripts`.
-//! `docs/transcripts.md` defines the streams and the format.
+//! `docs/internals/transcripts.md` defines the streams and the format.
 
 use std::{collections::BTreeMap, convert::Infallible, fs, path::Path, sync::Arc};
 

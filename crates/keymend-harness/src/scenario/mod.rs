@@ -1,4 +1,4 @@
-//! The scenario file. `docs/testing.md` describes every field.
+//! The scenario file. `docs/internals/testing.md` describes every field.
 
 mod generate;
 mod overrides;

@@ -16,7 +16,10 @@ use super::{cluster, fencings, keys, proposals, votes};
 
 #[derive(OpenApi)]
 #[openapi(
-    info(title = "keymend", description = "The HTTP API of every node. See docs/api.md."),
+    info(
+        title = "keymend",
+        description = "The HTTP API of every node. See docs/reference/api.md."
+    ),
     paths(
         keys::create_key,
         keys::list_keys,
@@ -65,7 +68,7 @@ fn build_document() -> utoipa::openapi::OpenApi {
     let mut document = Document::openapi();
     let header = ApiKeyValue::with_description(
         "Authorization",
-        "`Keymend CLIENT.EXPIRES_AT_MS.SIGNATURE`, new for each request, as docs/api.md specifies.",
+        "`Keymend CLIENT.EXPIRES_AT_MS.SIGNATURE`, new for each request, as docs/reference/api.md specifies.",
     );
     let components = document.components.get_or_insert_default();
     components

@@ -85,7 +85,7 @@ impl FromRequestParts<NodeHandle> for Hinted {
 impl IntoParams for Hinted {
     fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
         let cosignatures = "The co-signatures that the key's policy requires: `COSIGNER.SIGNATURE` in hex, separated by commas.";
-        let hint = "The call's deadline and history, such as `remaining_ms=250&age_ms=50`. docs/api.md lists the fields.";
+        let hint = "The call's deadline and history, such as `remaining_ms=250&age_ms=50`. docs/reference/api.md lists the fields.";
         let build_parameter = |(name, description)| {
             ParameterBuilder::new()
                 .name(name)

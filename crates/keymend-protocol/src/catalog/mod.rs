@@ -255,7 +255,7 @@ impl Catalog {
     }
 
     /// K3: the rows that concern this node depend on the layouts, and a new one can have other voters.
-    pub(crate) fn review_layouts(&mut self, context: &mut Context) {
+    pub(crate) fn update_layouts(&mut self, context: &mut Context) {
         let layouts = list_layouts(context);
         if !self.has_scanned || layouts == self.layouts {
             return;

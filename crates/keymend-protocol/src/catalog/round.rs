@@ -29,12 +29,12 @@ impl Context {
     }
 
     /// Returns whether the catalog can have a row with `seed` for which this node has no task.
-    pub(crate) fn may_overlook_row(&self, seed: Seed) -> bool {
+    pub(crate) fn may_have_undiscovered_row(&self, seed: Seed) -> bool {
         self.list_unchecked_holders(seed).next().is_some() || self.has_undetermined_row(seed)
     }
 
-    /// Like [`Self::may_overlook_row`], for any seed.
-    pub(crate) fn may_overlook_rows(&self) -> bool {
+    /// Like [`Self::may_have_undiscovered_row`], for any seed.
+    pub(crate) fn may_have_undiscovered_rows(&self) -> bool {
         !self.catalog.is_finished || !self.catalog.undetermined.is_empty()
     }
 

@@ -87,7 +87,7 @@ impl Context {
     }
 
     /// Follows a change of the cluster state, which can cancel a destruction or end a cancellation.
-    pub(super) fn review_erasure_certificates(&mut self) {
+    pub(super) fn update_erasure_certificates(&mut self) {
         let changed = self.keys.erased.0.iter().filter_map(|(key_id, held)| {
             let is_winner = held.certificate.destruction.is_winner(&self.cluster);
             (is_winner != held.is_in_force).then_some((*key_id, is_winner))

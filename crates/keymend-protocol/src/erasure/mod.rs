@@ -81,7 +81,7 @@ pub(crate) struct Erasures {
 
 impl Erasures {
     pub(crate) fn handle_cluster_change(&mut self, context: &mut Context) {
-        context.review_erasure_certificates();
+        context.update_erasure_certificates();
         self.open.retain(|_, open| open.destruction.is_winner(&context.cluster));
         self.is_scan_current = false;
     }

@@ -100,7 +100,7 @@ impl Health {
     }
 
     /// Called once per tick.
-    pub(crate) fn review_health(
+    pub(crate) fn update_health(
         &mut self,
         context: &mut Context,
         reconciler: &Reconciler,
@@ -113,7 +113,7 @@ impl Health {
         self.has_started = self.has_started(context, reconciler, signing);
         self.probe_store(context, reconciler);
         self.announce_condition(context, reconciler);
-        self.review_holder_counts(context);
+        self.update_holder_counts(context);
     }
 
     /// Sends heartbeats at once if this node's condition has changed.
@@ -133,7 +133,7 @@ impl Health {
         if condition != context.condition {
             context.condition = condition;
             link::broadcast_heartbeat(context);
-            self.review_holder_counts(context);
+            self.update_holder_counts(context);
         }
     }
 
@@ -227,6 +227,8 @@ pub(crate) fn has_settled_shares(context: &Context, reconciler: &Reconciler) -> 
     reconciler.is_recovery_complete(context)
         || (context.state == NodeState::Serving
             && context.get_now() - context.started_at > UNRESPONSIVE_AFTER
-            && !reconciler.list_unheard_peers(context).any(|peer| context.is_responsive(peer))
+            && !reconciler
+                .list_unsynchronized_peers(context)
+                .any(|peer| context.is_responsive(peer))
             && !reconciler.may_lack_settled_share(context))
 }

@@ -151,7 +151,7 @@ impl Health {
     }
 
     /// Counts the keys again soon where the state of a holder has changed.
-    pub(crate) fn review_holder_counts(&mut self, context: &mut Context) {
+    pub(crate) fn update_holder_counts(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.counts.is_review_scheduled, true) {
             context.start_timer(REVIEW_DELAY, Timer::HolderCounts);
         }
@@ -213,7 +213,7 @@ impl Health {
             histogram.totals.iter_mut().zip(changes).for_each(|(total, change)| *total += change);
             self.counts.current[segment] = histogram;
         }
-        self.review_holder_counts(context);
+        self.update_holder_counts(context);
     }
 
     pub(crate) fn check_holder_counts(&self, context: &Context) -> InvariantResult {

@@ -154,8 +154,8 @@ pub(crate) fn is_certainly_absent(
 ) -> bool {
     context.keys.get_latest(key_id).is_none()
         && !reconciler.has_task(key_id)
-        && !context.may_overlook_row(key_id.get_seed())
+        && !context.may_have_undiscovered_row(key_id.get_seed())
         && reconciler.has_heard_holders(context, key_id)
-        && !reconciler.may_overlook_key(context, key_id)
+        && !reconciler.may_have_undiscovered_key(context, key_id)
         && context.can_conclude(Conclusion::NoOtherVersion)
 }

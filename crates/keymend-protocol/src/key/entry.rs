@@ -150,7 +150,7 @@ impl KeyEntry {
 
     /// Like [`Self::insert_version`], for a version that this entry has not admitted in a dealing.
     pub(crate) fn insert_recovered_version(&mut self, version: HeldVersion) {
-        self.note_rival(&version);
+        self.record_rival(&version);
         self.insert_version(version);
     }
 
@@ -159,7 +159,7 @@ impl KeyEntry {
         self.insert_without_erasure(version);
     }
 
-    fn note_rival(&mut self, version: &HeldVersion) {
+    fn record_rival(&mut self, version: &HeldVersion) {
         let mut ids = self.versions.iter().map(|held| held.id).chain(self.get_floor());
         let is_rival = version.get_stage() != Stage::Settled
             && self.find_version(&version.id.digest).is_none()
@@ -194,7 +194,7 @@ impl KeyEntry {
                 && Some(version.get_stage()) > held_stage
                 && (accepts_prepared || version.certificate.is_some())
             {
-                self.note_rival(&version);
+                self.record_rival(&version);
                 self.insert_without_erasure(version);
                 has_changed = true;
             }

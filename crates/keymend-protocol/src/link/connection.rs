@@ -225,7 +225,7 @@ fn handle_heartbeat(context: &mut Context, link_id: LinkId, heartbeat: &Heartbea
         send_heartbeat(context, link_id);
     }
     if !context.links.is_authenticated(link_id) {
-        review_link(context, link_id);
+        update_link(context, link_id);
     }
     if has_changed {
         context.emit_event(Event::PeerConditionChanged);
@@ -249,7 +249,7 @@ fn handle_heartbeat(context: &mut Context, link_id: LinkId, heartbeat: &Heartbea
 }
 
 /// T2: authenticates a link whose key has become current, and closes one whose key no longer is.
-pub(super) fn review_link(context: &mut Context, link_id: LinkId) {
+pub(super) fn update_link(context: &mut Context, link_id: LinkId) {
     let Some(link) = context.links.links.get_mut(&link_id) else { return };
     let Some(claim @ Claim { node_id, .. }) = link.claim else { return };
     let current = context.cluster.get_current_incarnation(node_id);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
-use super::connection::review_link;
+use super::connection::update_link;
 use super::dial::{dial_permanent_peers, select_permanent_peers};
 use super::erasure::ErasureAnswer;
 use super::input::LinkTimer;
@@ -182,7 +182,7 @@ pub(super) fn publish_merge(context: &mut Context, report: &mut MergeReport) {
     persist_cluster_state(context);
     update_tag(context);
     add_reordered_tags(context, &report.recent_digests);
-    note_confirmations(context, accepted);
+    record_confirmations(context, accepted);
     let changes = if is_small(accepted) { accepted.clone() } else { Vec::new() };
     for link_id in select_gossip_links(context) {
         context.send_on_link(
@@ -193,7 +193,7 @@ pub(super) fn publish_merge(context: &mut Context, report: &mut MergeReport) {
     apply_cluster_state(context);
 }
 
-fn note_confirmations(context: &mut Context, accepted: &[SignedChange]) {
+fn record_confirmations(context: &mut Context, accepted: &[SignedChange]) {
     for signed in accepted.iter().filter(|_| context.state != NodeState::Serving) {
         let digests =
             startup::list_confirmed_states(&context.cluster, signed, (context.id, context.boot_id));
@@ -267,7 +267,7 @@ pub(crate) fn apply_cluster_state(context: &mut Context) {
     // It precedes the queued events, whose receivers already read the new state.
     context.events.push_front(Event::ClusterChanged { has_new_cell_peer, have_omissions_changed });
     for link_id in context.links.list_link_ids() {
-        review_link(context, link_id);
+        update_link(context, link_id);
     }
     if context.state == NodeState::Fenced {
         return context.emit_event(Event::Fenced);

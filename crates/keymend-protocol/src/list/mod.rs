@@ -68,7 +68,7 @@ pub enum ListMessage {
         listing_id: u64,
         /// `None` if the sender refuses, or may lack keys that it should hold.
         scan: Option<Scan>,
-        /// Whether the sender's store has lacked a share that it once had, beside an unheard peer.
+        /// Whether the sender's store has lacked a share that it once had, beside an unsynchronized peer.
         may_be_restored: bool,
     },
     /// Asks what the receiver has of some keys.
@@ -112,7 +112,7 @@ struct Listing {
     started_at_ms: u64,
     awaited: BTreeSet<NodeId>,
     frontiers: BTreeMap<NodeId, Frontier>,
-    /// The nodes whose scan has `may_overlook_keys`.
+    /// The nodes whose scan has `may_have_undiscovered_keys`.
     uninformed: BTreeSet<NodeId>,
     /// The nodes whose scan is partial or has an unverifiable key, with their unresolved keys.
     partial_scans: BTreeMap<NodeId, Vec<KeyId>>,
@@ -150,8 +150,13 @@ impl Listing {
         scan: Scan,
         max_key_count: usize,
     ) -> bool {
-        let Scan { mut keys, mut unresolved_key_ids, frontier, may_overlook_keys, is_partial } =
-            scan;
+        let Scan {
+            mut keys,
+            mut unresolved_key_ids,
+            frontier,
+            may_have_undiscovered_keys,
+            is_partial,
+        } = scan;
         // T6: neither this node nor a client can verify a key of a lifted layout.
         let is_unverifiable = |key: &mut KeyDetails| {
             key.may_name_omitted_change(cluster) && self.filter.is_match(&key.record)
@@ -176,7 +181,7 @@ impl Listing {
                 self.partial_scans.insert(sender, unresolved_key_ids);
             }
             self.frontiers.insert(sender, frontier);
-            self.uninformed.extend(may_overlook_keys.then_some(sender));
+            self.uninformed.extend(may_have_undiscovered_keys.then_some(sender));
         }
         is_valid
     }

@@ -20,7 +20,7 @@ pub struct Scan {
     pub unresolved_key_ids: Vec<KeyId>,
     pub(super) frontier: Frontier,
     /// Whether the sender may have lost a key whose last shares are on peers that it has not heard.
-    pub(super) may_overlook_keys: bool,
+    pub(super) may_have_undiscovered_keys: bool,
     /// Whether the sender lacks a share. Its scan then counts only if the others make no page.
     pub(super) is_partial: bool,
 }
@@ -31,15 +31,16 @@ fn find_settled_record(entry: &KeyEntry) -> Option<CertifiedRecord> {
     entry.get_settled().and_then(HeldVersion::to_certified).or_else(|| entry.successor.clone())
 }
 
-/// R8: returns whether this node has evidence that its store is outdated, and has an unheard peer.
+/// R8: returns whether this node has evidence that its store is outdated, and has an unsynchronized peer.
 pub(super) fn may_be_restored(
     context: &Context,
     reconciler: &Reconciler,
     scan: Option<&Scan>,
 ) -> bool {
     reconciler.has_had_all_shares(context)
-        && reconciler.list_unheard_peers(context).next().is_some()
-        && (scan.is_none_or(|scan| scan.is_partial) || reconciler.may_overlook_keys(context))
+        && reconciler.list_unsynchronized_peers(context).next().is_some()
+        && (scan.is_none_or(|scan| scan.is_partial)
+            || reconciler.may_have_undiscovered_keys(context))
 }
 
 /// Returns `None` if this node refuses `request`, or may lack a key that it cannot name.
@@ -66,7 +67,8 @@ pub(super) fn scan_keys(
         keys: Vec::new(),
         unresolved_key_ids: Vec::new(),
         frontier: Frontier::End,
-        may_overlook_keys: reconciler.may_overlook_keys(context) || context.may_overlook_rows(),
+        may_have_undiscovered_keys: reconciler.may_have_undiscovered_keys(context)
+            || context.may_have_undiscovered_rows(),
         is_partial,
     };
     let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);
@@ -92,8 +94,8 @@ pub(super) fn scan_keys(
             break;
         }
     }
-    // R8: a store that lacks a share is outdated, so an unheard peer can have further keys.
-    scan.may_overlook_keys |=
-        scan.is_partial && reconciler.list_unheard_peers(context).next().is_some();
+    // R8: a store that lacks a share is outdated, so an unsynchronized peer can have further keys.
+    scan.may_have_undiscovered_keys |=
+        scan.is_partial && reconciler.list_unsynchronized_peers(context).next().is_some();
     (!scan.is_partial || can_name_missing_keys).then_some(scan)
 }

@@ -60,7 +60,7 @@ impl Reconciler {
         if has_inherited && !self.has_original_store(context) {
             self.tracker.apply_event(RecoveryEvent::InventoryLearned);
         }
-        if has_inherited || self.list_unheard_peers(context).next().is_none() {
+        if has_inherited || self.list_unsynchronized_peers(context).next().is_none() {
             self.tracker.apply_event(RecoveryEvent::InventoryVerified);
         }
         let marker = self.select_marker(context);
@@ -82,7 +82,7 @@ impl Reconciler {
         let has_all_keys = self.has_all_known_shares(context)
             && (is_original
                 || has_complete_inventory
-                || self.list_unheard_peers(context).next().is_none());
+                || self.list_unsynchronized_peers(context).next().is_none());
         match has_all_keys {
             true => (!is_original || self.inventory_marker.is_some())
                 .then_some(InventoryMarker::Complete),
@@ -101,25 +101,25 @@ impl Reconciler {
         self.knows_all_keys(context) && self.has_all_known_shares(context)
     }
 
-    /// R8: returns whether this node may have lost a key whose last shares are on unheard peers.
-    pub(crate) fn may_overlook_keys(&self, context: &Context) -> bool {
-        !self.knows_all_keys(context) && self.list_unheard_peers(context).next().is_some()
+    /// R8: returns whether this node may have lost a key whose last shares are on unsynchronized peers.
+    pub(crate) fn may_have_undiscovered_keys(&self, context: &Context) -> bool {
+        !self.knows_all_keys(context) && self.list_unsynchronized_peers(context).next().is_some()
     }
 
     /// R8: returns whether this node may overlook keys only because its store has lacked a share.
     fn has_outdated_store(&self, context: &Context) -> bool {
         (self.tracker.has_lost_share() || !self.repaired_keys.is_empty())
             && self.tracker.has_learned_all_keys(is_first_incarnation(context))
-            && self.may_overlook_keys(context)
+            && self.may_have_undiscovered_keys(context)
     }
 
     pub(super) fn knows_all_keys(&self, context: &Context) -> bool {
         self.tracker.knows_all_keys(is_first_incarnation(context), self.has_lacked_share())
     }
 
-    /// Like [`Self::may_overlook_keys`], for one key. Any holder with a complete inventory rules it out.
-    pub(crate) fn may_overlook_key(&self, context: &Context, key_id: &KeyId) -> bool {
-        let is_unheard = |holder: &NodeId| {
+    /// Like [`Self::may_have_undiscovered_keys`], for one key. Any holder with a complete inventory rules it out.
+    pub(crate) fn may_have_undiscovered_key(&self, context: &Context, key_id: &KeyId) -> bool {
+        let is_unsynchronized = |holder: &NodeId| {
             *holder != context.id
                 && !self.has_covered(*holder, key_id)
                 && !context.cluster.is_removed(*holder)
@@ -128,7 +128,7 @@ impl Reconciler {
         !self.knows_all_keys(context)
             && layouts.map(|placement| placement.select_holders(key_id.get_seed())).any(|holders| {
                 holders.contains(&context.id)
-                    && holders.iter().any(is_unheard)
+                    && holders.iter().any(is_unsynchronized)
                     && holders.iter().all(|holder| self.lacks_current_claim(holder))
             })
     }

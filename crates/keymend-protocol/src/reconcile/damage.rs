@@ -41,7 +41,7 @@ impl Reconciler {
 
     /// Remembers what a round has shown. The forwarding record in `entry` lasts only while an old
     /// layout is active.
-    pub(super) fn note_damage_evidence(
+    pub(super) fn record_damage_evidence(
         &mut self,
         context: &Context,
         key_id: KeyId,

@@ -119,7 +119,7 @@ impl Reconciler {
     }
 
     /// Remembers what a round has shown, because its task can close.
-    pub(super) fn note_settled_quorum(&mut self, key_id: KeyId, entry: &KeyEntry) {
+    pub(super) fn record_settled_quorum(&mut self, key_id: KeyId, entry: &KeyEntry) {
         if let Some((key, task)) = self.unsettled.get_mut(&key_id).zip(self.tasks.get(&key_id)) {
             key.may_lack_quorum = task.lacks_settled_quorum(entry);
         }

@@ -108,7 +108,7 @@ impl Reconciler {
         peer: NodeId,
         boot_id: BootId,
     ) {
-        self.note_peer_boot(context, peer, boot_id);
+        self.record_peer_boot(context, peer, boot_id);
         // The previous link can have lost a response.
         self.dismiss_range_helper(context, peer);
         self.start_pull(context, peer);

@@ -12,7 +12,7 @@ use crate::{Context, NodeId};
 impl Task {
     /// Notes a round that enough holders in the intermediate layouts have answered in the present
     /// cluster state. T3: they have no retirement that this node lacks, and create no more in those layouts.
-    pub(super) fn note_intermediate_answers(&mut self, context: &Context) {
+    pub(super) fn record_intermediate_answers(&mut self, context: &Context) {
         let has_answered =
             |holder: NodeId| self.views.get(&holder).is_some_and(|view| view.is_fresh);
         if !self.has_settled_record()

@@ -43,7 +43,7 @@ pub(super) struct PeerInventory {
     /// Whether the two fields above rest on a provisional page.
     pub(super) is_provisional: bool,
     /// Whether the first pull listed a version in a layout that this node lacks, as after an omission.
-    /// The peer then counts as unheard.
+    /// The peer then counts as unsynchronized.
     pub(super) has_unknown_layout: bool,
     /// The peer's latest process.
     boot_id: Option<BootId>,
@@ -118,7 +118,7 @@ impl PeerInventory {
     }
 
     /// R8: the peer's completion counts again after a new claim and a comparison.
-    pub(super) fn void_completion(&mut self) {
+    pub(super) fn invalidate_completion(&mut self) {
         (self.has_completed, self.compared_claims.has_completed) = (false, false);
         self.pull.iter_mut().for_each(|pull| pull.claims.has_completed = false);
     }
@@ -219,7 +219,7 @@ impl Reconciler {
     pub(crate) fn exchange_inventories(&mut self, context: &mut Context) {
         let has_completed = self.claim_completion(context);
         self.report_ranges(context, true);
-        self.review_task_order(context);
+        self.update_task_order(context);
         context.links.range_senders =
             self.range_pass.iter().flat_map(RangePass::list_awaited_helpers).collect();
         let (may_lack_keys, layout_tag) =
@@ -300,7 +300,12 @@ impl Reconciler {
     /// At most one other holder of a key is unrecovered at any instant. So provisional pages count
     /// only together with those of processes that were all running before the first was requested,
     /// and each new process of a peer voids them.
-    pub(crate) fn note_peer_boot(&mut self, context: &mut Context, peer: NodeId, boot_id: BootId) {
+    pub(crate) fn record_peer_boot(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        boot_id: BootId,
+    ) {
         let inventory = self.inventories.entry(peer).or_default();
         inventory.is_compared &= inventory.boot_id == Some(boot_id);
         if inventory.boot_id.replace(boot_id) == Some(boot_id) || self.update_has_recovered(context)
@@ -308,12 +313,14 @@ impl Reconciler {
             return;
         }
         self.last_boot_round = self.round_count;
-        self.void_inventories(context, |inventory| std::mem::take(&mut inventory.is_provisional));
+        self.invalidate_inventories(context, |inventory| {
+            std::mem::take(&mut inventory.is_provisional)
+        });
     }
 
     /// R6, T6: a listing in an unknown layout opened no task, and the layout may be known by now.
     /// An omission can also make a version unreadable whose task was already open.
-    pub(crate) fn void_unreadable_inventories(
+    pub(crate) fn invalidate_unreadable_inventories(
         &mut self,
         context: &mut Context,
         have_omissions_changed: bool,
@@ -322,20 +329,20 @@ impl Reconciler {
         let is_adopted = |layout: &_| context.cluster.get_layout(*layout).is_some();
         let adopted_count = self.ignored_layouts.extract_if(.., is_adopted).count();
         let are_all_void = have_omissions_changed || adopted_count > 0;
-        self.void_inventories(context, |inventory| {
+        self.invalidate_inventories(context, |inventory| {
             std::mem::take(&mut inventory.has_unknown_layout) || are_all_void
         });
     }
 
-    /// Counts the peers whose inventories `is_void` selects as unheard, and pulls them again.
-    fn void_inventories(
+    /// Counts the peers whose inventories `is_invalid` selects as unsynchronized, and pulls them again.
+    fn invalidate_inventories(
         &mut self,
         context: &mut Context,
-        is_void: impl Fn(&mut PeerInventory) -> bool,
+        is_invalid: impl Fn(&mut PeerInventory) -> bool,
     ) {
         let mut voided = Vec::new();
         for (peer, inventory) in &mut self.inventories {
-            if is_void(inventory) {
+            if is_invalid(inventory) {
                 (inventory.is_synced, inventory.heard_until, inventory.pull) = (false, None, None);
                 inventory.compared_claims = PeerClaims::default();
                 voided.push(*peer);
@@ -350,7 +357,7 @@ impl Reconciler {
     pub(super) fn update_has_recovered(&mut self, context: &mut Context) -> bool {
         if !self.tracker.has_heard_quorum()
             && self.is_recovery_complete(context)
-            && self.list_unheard_peers(context).nth(1).is_none()
+            && self.list_unsynchronized_peers(context).nth(1).is_none()
         {
             self.tracker.apply_event(RecoveryEvent::QuorumHeard);
         }
@@ -364,7 +371,11 @@ impl Reconciler {
     }
 
     /// Returns the possible holders of any of this node's keys whose pull has not reached `key_id`.
-    pub(super) fn list_unheard_holders(&self, context: &Context, key_id: &KeyId) -> Vec<NodeId> {
+    pub(super) fn list_unsynchronized_holders(
+        &self,
+        context: &Context,
+        key_id: &KeyId,
+    ) -> Vec<NodeId> {
         let cell_peers = context.links.get_cell_peers();
         let others = self.list_other_holders().filter(|holder| !cell_peers.contains(holder));
         cell_peers

@@ -166,7 +166,7 @@ impl Reconciler {
         // R8: a layout from after the start has no key that the backup lacks.
         if !new_layouts.is_empty() && has_earlier_layout(context, &new_layouts) {
             self.tracker.apply_event(RecoveryEvent::EarlierLayoutAdded);
-            self.inventories.values_mut().for_each(inventory::PeerInventory::void_completion);
+            self.inventories.values_mut().for_each(inventory::PeerInventory::invalidate_completion);
         }
     }
 
@@ -266,7 +266,7 @@ impl Reconciler {
         }
         // One silent peer can hide no key that has 3 shares. Waiting for it would keep blank nodes
         // waiting for each other.
-        if self.list_unheard_peers(context).nth(1).is_none() {
+        if self.list_unsynchronized_peers(context).nth(1).is_none() {
             return true;
         }
         let list_unheard_or = |is_included: fn(&inventory::PeerInventory) -> bool| {
@@ -300,7 +300,7 @@ impl Reconciler {
         context.state == crate::api::NodeState::Serving
             && !self.has_unrecovered_keys()
             && self
-                .list_unheard_peers(context)
+                .list_unsynchronized_peers(context)
                 .all(|peer| !context.is_responsive(peer) && follow_up::is_drained(context, peer))
     }
 
@@ -323,7 +323,10 @@ impl Reconciler {
     }
 
     /// Returns the cell peers whose inventory has not arrived since this node started.
-    pub(crate) fn list_unheard_peers(&self, context: &Context) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn list_unsynchronized_peers(
+        &self,
+        context: &Context,
+    ) -> impl Iterator<Item = NodeId> {
         let is_heard = |peer: &NodeId| {
             self.inventories.get(peer).is_some_and(inventory::PeerInventory::is_synced)
         };

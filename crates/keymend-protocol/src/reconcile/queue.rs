@@ -193,7 +193,7 @@ impl Reconciler {
     }
 
     /// Starts to compute the positions of the queued tasks again, if other peers are live now.
-    pub(super) fn review_task_order(&mut self, context: &Context) {
+    pub(super) fn update_task_order(&mut self, context: &Context) {
         let peers = context.links.get_cell_peers().iter().copied();
         let live_peers = peers.filter(|peer| self.is_holder_live(context, *peer)).collect();
         if self.queue.live_peers != live_peers {

@@ -237,8 +237,8 @@ impl Reconciler {
         block_reason: Option<BlockReason>,
     ) {
         let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
-        self.note_damage_evidence(context, key_id, &entry);
-        self.note_settled_quorum(key_id, &entry);
+        self.record_damage_evidence(context, key_id, &entry);
+        self.record_settled_quorum(key_id, &entry);
         let Some(task) = self.tasks.get(&key_id) else { return };
         let row_block_reason = self.find_row_block_reason(context, &key_id, &entry);
         let block_reason = block_reason.or(row_block_reason);
@@ -311,7 +311,7 @@ impl Reconciler {
             task.concluded_state_tag = task.queried_state_tag;
             task.has_shown_versions =
                 block_reason.is_none() && !task.has_unverified_listing(entry.get_floor());
-            task.note_intermediate_answers(context);
+            task.record_intermediate_answers(context);
             task.release = release.unwrap_or(Release::Undecided);
         });
         // T3: a starting node neither settles nor deals. Its tick takes the key up once it serves.

@@ -13,8 +13,9 @@ impl Reconciler {
     ///
     /// This examines tasks only while none is pending, and stops at the first missing share.
     pub(crate) fn may_lack_settled_share(&self, context: &Context) -> bool {
-        let is_undecided =
-            || self.list_unheard_peers(context).nth(1).is_some() || self.has_unrecovered_keys();
+        let is_undecided = || {
+            self.list_unsynchronized_peers(context).nth(1).is_some() || self.has_unrecovered_keys()
+        };
         (self.tracker.is_blank() && is_undecided())
             || self.has_pending_keys()
             || self.list_missing_shares(context).next().is_some()

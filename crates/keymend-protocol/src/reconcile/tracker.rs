@@ -67,7 +67,7 @@ pub(super) enum RecoveryEvent {
     InventoryVerified,
     /// No settled key is pending or blocked, and none could be undiscovered.
     RecoveryCompleted,
-    /// That holds with at most one unheard peer.
+    /// That holds with at most one unsynchronized peer.
     QuorumHeard,
     /// A layout has added a cell peer.
     CellPeerAdded,

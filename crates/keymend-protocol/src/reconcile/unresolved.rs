@@ -6,14 +6,14 @@ use crate::{Context, KeyId, Namespace};
 
 impl Reconciler {
     /// Returns whether each key of which this node lacks a share has a task that a round has examined.
-    /// One unheard peer can hide no key that has 3 shares (R8).
+    /// One unsynchronized peer can hide no key that has 3 shares (R8).
     pub(crate) fn can_name_missing_keys(&self, context: &Context) -> bool {
         let is_pending = |(state, can_delay, _)| can_delay && state == KeyState::Pending;
         context.state == NodeState::Serving
             && self.range_pass.is_none()
             && self.unreported_ranges.is_empty()
             && !self.get_task_counts().any(is_pending)
-            && self.list_unheard_peers(context).nth(1).is_none()
+            && self.list_unsynchronized_peers(context).nth(1).is_none()
     }
 
     /// Returns whether `key_id`, which has not settled on this node, may have settled elsewhere.

@@ -2,7 +2,7 @@
 //!
 //! A holder coordinates a request, and is a signer in each of its attempts. The `planner` decides
 //! which attempts start, and when. A `scheme` runs them, after the checks in `signer`. The two meet in
-//! `interface`. `docs/signing.md` describes the whole.
+//! `interface`. `docs/internals/signing.md` describes the whole.
 
 mod input;
 mod interface;

@@ -8,7 +8,7 @@ use super::{CheckResult, Checker, require};
 use crate::cluster::ReleaseEvent;
 use crate::{Cluster, RareState};
 
-/// The stall after which `docs/guarantees.md` lets a signer go ahead of its log.
+/// The stall after which `docs/internals/guarantees.md` lets a signer go ahead of its log.
 const MIN_STALL: Duration = Duration::from_millis(100);
 
 impl Checker {

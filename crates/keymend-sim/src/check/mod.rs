@@ -1,4 +1,4 @@
-//! The promises of `docs/guarantees.md`, as checks on what disks, frames and clients show.
+//! The promises of `docs/internals/guarantees.md`, as checks on what disks, frames and clients show.
 //!
 //! Apart from its invariants, the checks use no internal state of a node. They never trust what a
 //! Byzantine node does.
@@ -34,7 +34,7 @@ use crate::{Cluster, Coverage, MachineId, RareState};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{rule}: {description}")]
 pub struct Violation {
-    /// Its identifier in `docs/guarantees.md`, or `invariant`, `panic` or `determinism`.
+    /// Its identifier in `docs/internals/guarantees.md`, or `invariant`, `panic` or `determinism`.
     pub rule: &'static str,
     /// What happened.
     pub description: String,

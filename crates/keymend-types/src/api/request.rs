@@ -216,7 +216,7 @@ impl Operation {
 }
 
 impl Item {
-    /// Hashes the request ID, the operation and every argument, as `docs/api.md` specifies.
+    /// Hashes the request ID, the operation and every argument, as `docs/reference/api.md` specifies.
     pub fn compute_hash(&self) -> [u8; 32] {
         let hash = |label: &str, arguments: &[&[u8]]| {
             hash_parts(label, &[&[self.request_id.0.as_slice()], arguments].concat())

@@ -19,7 +19,8 @@ pub struct KeyRisk {
     /// The unreachable holders of the waiting keys.
     pub unreachable_nodes: BTreeSet<NodeId>,
     /// Whether further keys could exist of which no live node knows (R8).
-    pub may_overlook_keys: bool,
+    #[serde(rename = "may_overlook_keys")]
+    pub may_have_undiscovered_keys: bool,
 }
 
 impl KeyRisk {
@@ -30,7 +31,7 @@ impl KeyRisk {
 
     /// Returns whether no key can be at risk.
     pub fn is_empty(&self) -> bool {
-        self.count_keys() == 0 && !self.may_overlook_keys
+        self.count_keys() == 0 && !self.may_have_undiscovered_keys
     }
 
     /// Returns whether approvers who accepted `limit` have accepted this. A wait is less than a loss.
@@ -39,7 +40,7 @@ impl KeyRisk {
             && self.lost_key_count <= limit.lost_key_count
             && self.count_keys() <= limit.count_keys()
             && self.unreachable_nodes.is_subset(&limit.unreachable_nodes)
-            && (limit.may_overlook_keys || !self.may_overlook_keys)
+            && (limit.may_have_undiscovered_keys || !self.may_have_undiscovered_keys)
     }
 }
 
@@ -67,6 +68,6 @@ mod tests {
         assert!(!is_accepted(|risk| risk.waiting_key_count = 6));
         assert!(!is_accepted(|risk| risk.node_ids = [NodeId(1)].into()));
         assert!(!is_accepted(|risk| risk.unreachable_nodes = [NodeId(2)].into()));
-        assert!(!is_accepted(|risk| risk.may_overlook_keys = true));
+        assert!(!is_accepted(|risk| risk.may_have_undiscovered_keys = true));
     }
 }

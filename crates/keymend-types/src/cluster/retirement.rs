@@ -92,9 +92,9 @@ impl ClusterState {
     ) -> Vec<String> {
         let get_remaining_count = |node_id: NodeId| {
             let status = statuses.get(&node_id)?;
-            let unheard = &status.recovery.unheard_peers;
-            let awaits_only_lost_nodes =
-                !unheard.is_empty() && unheard.iter().all(|peer| lost_nodes.contains(peer));
+            let unsynchronized = &status.recovery.unheard_peers;
+            let awaits_only_lost_nodes = !unsynchronized.is_empty()
+                && unsynchronized.iter().all(|peer| lost_nodes.contains(peer));
             let is_current = status.stored_state_digest == self.get_digest()
                 && status.state == NodeState::Serving
                 && ((status.recovery.is_complete && !status.recovery.is_catalog_unchecked)

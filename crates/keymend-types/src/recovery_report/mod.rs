@@ -1,4 +1,4 @@
-//! The report in which a node proves that it holds its shares; see `docs/recovery-report.md`.
+//! The report in which a node proves that it holds its shares; see `docs/internals/recovery-report.md`.
 //!
 //! A report is a sequence of parts. Each covers a range of key IDs, and has its own signature.
 

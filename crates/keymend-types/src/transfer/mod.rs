@@ -1,6 +1,6 @@
 //! Import, backup and restore: what nodes, dealers and custodians sign and check.
 //!
-//! `docs/transfer-protocol.md` describes the protocols.
+//! `docs/internals/transfer-protocol.md` describes the protocols.
 
 mod backup;
 mod carried;

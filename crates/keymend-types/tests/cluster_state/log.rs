@@ -154,7 +154,7 @@ fn copy_receives_only_what_follows_its_checkpoints() {
     assert_eq!(reload_state(&state).get_digest(), state.get_digest());
 }
 
-/// The method of the figures in `docs/scaling.md`.
+/// The method of the figures in `docs/reference/scaling.md`.
 #[test]
 #[ignore = "a measurement, which takes a minute"]
 fn measure_a_change_in_a_long_log() {

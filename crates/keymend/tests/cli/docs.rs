@@ -42,9 +42,14 @@ fn run_script(script: &str) -> (bool, String) {
 
 #[test]
 fn documented_commands_deploy_and_recover_a_cluster() {
-    let documents = ["deployment.md", "governance.md", "signing-control.md", "runbook.md"]
-        .map(read_document)
-        .concat();
+    let documents = [
+        "manual/deployment.md",
+        "manual/governance.md",
+        "manual/signing-control.md",
+        "manual/runbook.md",
+    ]
+    .map(read_document)
+    .concat();
     let prefix = select_loopback_prefix();
     let script = extract_blocks(&documents).concat().replace("127.0.1.", &prefix);
     // A reader who pastes a block must get the default waiting period.
@@ -108,7 +113,8 @@ fn documented_commands_deploy_and_recover_a_cluster() {
 #[test]
 fn documented_commands_import_back_up_and_restore_a_key() {
     let script =
-        extract_blocks(&(read_document("import.md") + &read_document("backup.md"))).concat();
+        extract_blocks(&(read_document("manual/import.md") + &read_document("manual/backup.md")))
+            .concat();
     let default_option = "--waiting-period 72h";
     assert!(script.contains(default_option));
     let script = script.replace(default_option, "--waiting-period 1ms");
@@ -119,7 +125,7 @@ fn documented_commands_import_back_up_and_restore_a_key() {
 
 #[test]
 fn destroyed_disk_takes_three_commands() {
-    let runbook = read_document("runbook.md");
+    let runbook = read_document("manual/runbook.md");
     let section =
         runbook.split("\n## ").find(|section| section.starts_with("A disk is destroyed")).unwrap();
     let blocks =
@@ -129,7 +135,8 @@ fn destroyed_disk_takes_three_commands() {
 
 #[test]
 fn alerts_link_to_sections_of_the_runbook() {
-    let (alerts, runbook) = (read_document("../deploy/alerts.yml"), read_document("runbook.md"));
+    let (alerts, runbook) =
+        (read_document("../deploy/alerts.yml"), read_document("manual/runbook.md"));
     let headings = runbook.lines().filter_map(|line| line.strip_prefix("## "));
     let anchors: Vec<_> = headings.map(|text| text.to_lowercase().replace(' ', "-")).collect();
     let links: Vec<_> = alerts.lines().filter_map(|line| line.split_once("runbook.md#")).collect();
@@ -141,7 +148,7 @@ fn alerts_link_to_sections_of_the_runbook() {
 
 #[test]
 fn reference_lists_every_command() {
-    let (workspace, reference) = (Workspace::new(), read_document("cli.md"));
+    let (workspace, reference) = (Workspace::new(), read_document("reference/cli.md"));
     let mut pending = vec![String::new()];
     while let Some(command) = pending.pop() {
         let help = workspace.run_command(&format!("{command} --help"));

@@ -1,4 +1,4 @@
-//! The method of the figures in `docs/scaling.md` for a long history.
+//! The method of the figures in `docs/reference/scaling.md` for a long history.
 
 use std::process::Command;
 use std::time::{Duration, Instant};

@@ -116,7 +116,7 @@ async fn age_exceeds_the_maximum_during_an_outage_and_a_kill_loses_nothing() {
     });
     assert_eq!(scheduler.fetch_metric(AGE_METRIC), f64::INFINITY);
     let metrics = scheduler.fetch_metrics();
-    for path in ["deploy/alerts.yml", "docs/monitoring.md"] {
+    for path in ["deploy/alerts.yml", "docs/reference/monitoring.md"] {
         let text =
             fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap();
         let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');

@@ -1,6 +1,6 @@
 //! Threshold ECDSA by all 5 holders: the honest-majority protocol of DKLs23, section 9.
 //!
-//! `docs/ecdsa-five-holders.md` has the bytes, the security argument and each difference from the
+//! `docs/internals/ecdsa-five-holders.md` has the bytes, the security argument and each difference from the
 //! paper.
 //!
 //! Each triple of holders shares a [`TripleSeed`]. For each attempt, every holder

@@ -49,7 +49,7 @@ impl SigningRequest {
     }
 }
 
-/// Combines the `fragments` of all holders, and runs checks 8 and 9 of `docs/ecdsa.md`.
+/// Combines the `fragments` of all holders, and runs checks 8 and 9 of `docs/internals/ecdsa.md`.
 ///
 /// S4: a returned signature of `digest` verifies under `target`.
 pub fn aggregate(

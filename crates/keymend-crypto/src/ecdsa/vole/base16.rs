@@ -1,5 +1,5 @@
 //! The base-16 VOLE: one tree of 16 leaves per digit of 4 choice bits, and a gadget vector that the
-//! receiver samples after check 2. `docs/ecdsa-vole.md` has the protocol and its argument.
+//! receiver samples after check 2. `docs/internals/ecdsa-vole.md` has the protocol and its argument.
 //!
 //! The body of the sender's message is the tree corrections `C`, then the corrections `M`.
 

@@ -1,4 +1,4 @@
-//! The transcript of the five-holder protocol, which `docs/ecdsa-five-holders.md` specifies.
+//! The transcript of the five-holder protocol, which `docs/internals/ecdsa-five-holders.md` specifies.
 
 use super::{Stream, Transcript, load_sharing_transcript};
 use crate::{

@@ -173,7 +173,7 @@ fn rows_of_a_redb_file_are_imported() {
     }
 }
 
-/// Prints the figures of `docs/catalog.md`.
+/// Prints the figures of `docs/internals/catalog.md`.
 #[test]
 #[ignore = "writes 10 million rows"]
 fn measure_ten_million_rows() {

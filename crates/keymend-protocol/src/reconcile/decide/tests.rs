@@ -90,16 +90,16 @@ fn round_stores_only_a_held_or_verified_share() {
 #[test]
 fn key_is_recovered_or_unrecoverable_only_on_complete_evidence() {
     use KeyState::{Abandoned, Blocked, Pending, Recovered, Unrecoverable};
-    let unheard = RoundEvidence::default();
-    let heard = RoundEvidence { has_heard_holders: true, ..unheard };
+    let unsynchronized = RoundEvidence::default();
+    let heard = RoundEvidence { has_heard_holders: true, ..unsynchronized };
     let lacking = RoundEvidence { block_reason: Some(VersionLacksHelpers), ..heard };
     let lost = RoundEvidence { has_no_quorum: true, ..lacking };
     let (awaited_holder, unreachable) = (Some(NodeId(4)), HolderUnreachable(NodeId(4)));
     for (evidence, expected) in [
         (heard, Recovered),
-        (unheard, Pending),
+        (unsynchronized, Pending),
         (RoundEvidence { awaited_holder, ..heard }, Blocked(unreachable)),
-        (RoundEvidence { awaited_holder, ..unheard }, Blocked(unreachable)),
+        (RoundEvidence { awaited_holder, ..unsynchronized }, Blocked(unreachable)),
         (lacking, Blocked(VersionLacksHelpers)),
         (RoundEvidence { is_first_round: true, ..lacking }, Pending),
         (lost, Unrecoverable),

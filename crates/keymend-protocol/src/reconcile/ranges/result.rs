@@ -145,18 +145,20 @@ impl Reconciler {
             self.range_pass.as_ref().is_none_or(|pass| last.0[0] < pass.finished_bucket)
         };
         let Some(last) = key_ids.last().copied().filter(is_pulled) else { return 0 };
-        let unheard = self.list_unheard_holders(context, &last);
-        if !is_tick && unheard.iter().filter(|peer| context.is_responsive(**peer)).count() > 1 {
+        let unsynchronized = self.list_unsynchronized_holders(context, &last);
+        if !is_tick
+            && unsynchronized.iter().filter(|peer| context.is_responsive(**peer)).count() > 1
+        {
             return 1;
         }
         // R11: if no page at all has arrived, the queries of tasks would only follow the pages.
         let is_link_behind =
-            context.links.get_cell_peers().iter().all(|peer| unheard.contains(peer))
-                && unheard.iter().any(|peer| context.is_responsive(*peer));
+            context.links.get_cell_peers().iter().all(|peer| unsynchronized.contains(peer))
+                && unsynchronized.iter().any(|peer| context.is_responsive(*peer));
         let is_awaited = self.range_pass.is_some()
             || is_link_behind
-            || unheard.iter().any(|peer| self.is_listing_expected(context, *peer, &last));
-        let (needs_lookups, key_count) = (unheard.len() > 1, key_ids.len());
+            || unsynchronized.iter().any(|peer| self.is_listing_expected(context, *peer, &last));
+        let (needs_lookups, key_count) = (unsynchronized.len() > 1, key_ids.len());
         key_ids.retain(|key_id| {
             let has_task = self.has_task(key_id);
             if !has_task && (!needs_lookups || self.has_heard_holders(context, key_id)) {

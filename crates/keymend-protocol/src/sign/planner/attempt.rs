@@ -91,7 +91,7 @@ impl Attempt {
     }
 
     /// Returns the earliest time at which [`Self::predict_delay`] can exceed [`MAX_JITTER`].
-    pub(super) fn get_review_time(&self, context: &Context) -> Instant {
+    pub(super) fn get_update_time(&self, context: &Context) -> Instant {
         let now = context.get_now();
         let round_trip = || find_longest(context, &self.peers, PeerHealth::get_round_trip);
         self.get_due_time(context).unwrap_or_else(|| now + round_trip()) + MAX_JITTER / 2

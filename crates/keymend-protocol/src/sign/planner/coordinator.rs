@@ -249,8 +249,8 @@ impl Planner {
             }
         }
         let attempts = coordination.attempts.iter().filter(|_| !coordination.has_failure);
-        let review_at = attempts.map(|attempt| attempt.get_review_time(context)).max();
-        Ok(review_at.unwrap_or(now).max(now + interval.max(MIN_POLL_INTERVAL)))
+        let update_at = attempts.map(|attempt| attempt.get_update_time(context)).max();
+        Ok(update_at.unwrap_or(now).max(now + interval.max(MIN_POLL_INTERVAL)))
     }
 
     fn record_timeout(

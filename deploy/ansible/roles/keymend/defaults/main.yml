@@ -1,4 +1,4 @@
-# The inventory must set these; docs/ansible.md describes them.
+# The inventory must set these; docs/reference/ansible.md describes them.
 #   keymend_binary, keymend_cluster_file, keymend_client_key, keymend_escrow_command
 #   keymend_node_id, keymend_zone
 

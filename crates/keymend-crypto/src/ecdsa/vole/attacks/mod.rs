@@ -1,4 +1,4 @@
-//! S10: the attacks that the rules of `docs/ecdsa-vole.md` prevent.
+//! S10: the attacks that the rules of `docs/internals/ecdsa-vole.md` prevent.
 //!
 //! Signer 1 is the victim. Signers 2 and 3 are corrupt, and one of them is the coordinator, which sees
 //! the fragments. Each attack runs twice: on a victim that is assembled from the same parts but breaks

@@ -1,4 +1,4 @@
-//! ECDSA by all five holders, on triple seeds (S8). `docs/ecdsa-five-holders.md` specifies it.
+//! ECDSA by all five holders, on triple seeds (S8). `docs/internals/ecdsa-five-holders.md` specifies it.
 //!
 //! A signature takes 3 one-way delays: the proposal with the coordinator's nonce point, the other
 //! holders' nonce points, and their fragments.
@@ -180,7 +180,7 @@ impl FiveHolderState {
 
     /// Ends the sessions with a peer that has lost its link, or has restarted.
     pub(super) fn handle_peer_lost(&mut self, context: &mut Context, peer_id: NodeId) {
-        self.seeds.review_peer(context, peer_id);
+        self.seeds.update_peer(context, peer_id);
         self.early_points.remove(&peer_id);
         for (coordinator, sessions) in &mut self.sessions {
             sessions.retain(|attempt_id, session| {

@@ -92,7 +92,7 @@ impl Seeds {
             self.peers.remove(&peer_id);
             self.erase_member(peer_id, None);
         }
-        cell_peers.iter().for_each(|peer_id| self.review_peer(context, *peer_id));
+        cell_peers.iter().for_each(|peer_id| self.update_peer(context, *peer_id));
         for node_id in cell_peers.into_iter().chain([context.id]) {
             // A question follows the update in its queue, so a slow link causes no repetition.
             if self.publisher.needs_cursor(node_id) && context.is_responsive(node_id) {
@@ -109,7 +109,7 @@ impl Seeds {
     }
 
     /// S8: erases the seeds of `peer_id` if it has restarted or has been fenced.
-    pub(super) fn review_peer(&mut self, context: &Context, peer_id: NodeId) {
+    pub(super) fn update_peer(&mut self, context: &Context, peer_id: NodeId) {
         if !self.is_active || peer_id == context.id {
             return;
         }
@@ -216,7 +216,7 @@ impl Seeds {
 
     /// Returns the process of `sender`, unless this node takes no part in the distribution.
     fn identify_sender(&mut self, context: &Context, sender: NodeId) -> Option<BootId> {
-        self.review_peer(context, sender);
+        self.update_peer(context, sender);
         find_boot_id(context, sender).filter(|_| self.is_active)
     }
 
