@@ -1,4 +1,4 @@
-"""Reconstructs the keys of a backup archive, from docs/internals/backup-format.md and no code of keymend."""
+"""Reconstructs the keys of a backup archive, from backup-format.md and no code of keymend."""
 
 import hashlib
 import hmac

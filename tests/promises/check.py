@@ -1,4 +1,4 @@
-"""Checks a recorded history against the promises of docs/internals/guarantees.md and docs/reference/api.md."""
+"""Checks a recorded history against the promises of guarantees.md and api.md."""
 
 import argparse
 import sys

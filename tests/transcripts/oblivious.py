@@ -1,4 +1,4 @@
-"""OT extension, base OTs and the binary VOLE, from docs/internals/ecdsa-vole.md and docs/internals/transcripts.md.
+"""OT extension, base OTs and the binary VOLE, from ecdsa-vole.md and transcripts.md.
 
 Each function plays both parties. It computes each side from that side's own state, and asserts the
 protocol's checks.

@@ -1,4 +1,4 @@
-"""Creation, resharing and repair, from docs/internals/cryptography.md and docs/internals/transcripts.md."""
+"""Creation, resharing and repair, from cryptography.md and transcripts.md."""
 
 import hashlib
 from itertools import combinations

@@ -14,7 +14,7 @@ class InvalidInputError(KeymendError, ValueError):
 
 
 class RefusedError(KeymendError):
-    """A node or a co-signer refused. `code` is `denied` or a stable code of docs/reference/api.md."""
+    """A node or a co-signer refused. `code` is `denied` or a code of docs/reference/api.md."""
 
     def __init__(self, code: str, retryable: bool, message: str) -> None:
         super().__init__(code, retryable, message)
