@@ -64,3 +64,8 @@ The scaled scenario passes its flapping zone in 15 s, so it lacks something: its
 - A restarted node served after 3.5 s. The largest node had 1,580 MB, before a later fix for repeated rebuilds.
 - Creating the keys took 1,346 s. The rate fell from 12,000/s to 3,500/s while one host withheld 62% of its cores; every creation needs all 5 holders.
 - **`key list` was unavailable afterwards.** The 4 replacements and the restarted node had not compared their catalogs after 4 to 8 minutes. The scaled scenario never lists, so only this run showed it.
+
+## Further questions
+
+5. Where does the main job's time go on machines that do not share their cores, and how far is each phase from its limit? [time-breakdown.md](time-breakdown.md) has the answer.
+6. Do this release's last changes of the planner, the rebuild and the catalog remove the late requests and the slow rebuild above, which no run on one machine showed?
