@@ -53,7 +53,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical, instance: n1 }
             exp_annotations:
               summary: "n1 does not answer. Restart or replace it."
-              runbook: docs/manual/runbook.md#a-node-is-down
+              runbook: docs/manual/troubleshooting.md#a-node-is-down
       - { alertname: KeymendNodeNotReady, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendNodeNotReady
         eval_time: 10m30s
@@ -89,7 +89,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical }
             exp_annotations:
               summary: "7 keys have 3 or fewer live, verified holders."
-              runbook: docs/manual/runbook.md#a-node-is-down
+              runbook: docs/manual/troubleshooting.md#a-node-is-down
       - { alertname: KeymendNodesInMinority, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendNodesInMinority
         eval_time: 10m30s
@@ -97,7 +97,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical }
             exp_annotations:
               summary: "1 nodes reach at most half of their cell. If the other nodes are down, keys have stopped signing."
-              runbook: docs/manual/runbook.md#a-node-is-down
+              runbook: docs/manual/troubleshooting.md#a-node-is-down
       - { alertname: KeymendKeysUnrecoverable, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendKeysUnrecoverable
         eval_time: 10m30s
@@ -105,7 +105,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical, instance: n1, state: unrecoverable }
             exp_annotations:
               summary: "n1 reports 2 unrecoverable keys."
-              runbook: docs/manual/runbook.md#three-holders-are-lost
+              runbook: docs/reference/procedures.md#three-holders-are-lost
       - { alertname: KeymendRecoveryStalled, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendRecoveryStalled
         eval_time: 10m30s
@@ -127,7 +127,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical }
             exp_annotations:
               summary: "More than 0.1% of signing requests take over 300 ms."
-              runbook: docs/manual/runbook.md#a-signature-is-slow-or-fails
+              runbook: docs/manual/troubleshooting.md#a-signature-is-slow-or-fails
       - { alertname: KeymendSigningRefused, eval_time: 5m, exp_alerts: [] }
       - alertname: KeymendSigningRefused
         eval_time: 10m30s
@@ -174,14 +174,14 @@ tests:
           - exp_labels: { job: keymend, severity: critical }
             exp_annotations:
               summary: "Only 0% of the nodes answer and serve requests."
-              runbook: docs/manual/runbook.md#the-power-was-cut
+              runbook: docs/manual/troubleshooting.md#the-power-was-cut
       - alertname: KeymendClusterDown
         eval_time: 16m
         exp_alerts:
           - exp_labels: { job: keymend, severity: critical }
             exp_annotations:
               summary: "Only 0% of the nodes answer and serve requests."
-              runbook: docs/manual/runbook.md#the-power-was-cut
+              runbook: docs/manual/troubleshooting.md#the-power-was-cut
 
   - name: zone c is cut off, and the only node of zone d restarts
     interval: 1m
@@ -208,7 +208,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical, zone: c }
             exp_annotations:
               summary: "No other zone can reach a node in zone c."
-              runbook: docs/manual/runbook.md#a-zone-is-lost
+              runbook: docs/manual/node-replacement.md#a-zone-is-lost
 
   - name: every signing request is refused as unauthenticated
     interval: 1m
@@ -225,7 +225,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical, operation: sign }
             exp_annotations:
               summary: "More than 25% of sign requests fail. keymend_requests_total has their codes."
-              runbook: docs/manual/runbook.md#a-signature-is-slow-or-fails
+              runbook: docs/manual/troubleshooting.md#a-signature-is-slow-or-fails
       - { alertname: KeymendRequestsFailing, eval_time: 12m, exp_alerts: [] }
 
   - name: creations succeed after retries, and later none does
@@ -243,7 +243,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical, operation: create_key }
             exp_annotations:
               summary: "More than 25% of create_key requests fail. keymend_requests_total has their codes."
-              runbook: docs/manual/runbook.md#a-signature-is-slow-or-fails
+              runbook: docs/manual/troubleshooting.md#a-signature-is-slow-or-fails
 
   - name: one request fails and one is late in a quiet cluster
     interval: 1m
@@ -286,7 +286,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical, operation: sign }
             exp_annotations:
               summary: "More than 25% of sign requests fail. keymend_requests_total has their codes."
-              runbook: docs/manual/runbook.md#a-signature-is-slow-or-fails
+              runbook: docs/manual/troubleshooting.md#a-signature-is-slow-or-fails
 
   - name: clients retry during an outage of seconds, which spans a scrape
     interval: 1m
@@ -316,7 +316,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical, zone: c }
             exp_annotations:
               summary: "No other zone can reach a node in zone c."
-              runbook: docs/manual/runbook.md#a-zone-is-lost
+              runbook: docs/manual/node-replacement.md#a-zone-is-lost
 
   - name: service discovery drops one stopped node, and then all
     interval: 1m
@@ -336,14 +336,14 @@ tests:
           - exp_labels: { job: keymend, severity: critical }
             exp_annotations:
               summary: "3 nodes cannot reach a peer, although every target answers."
-              runbook: docs/manual/runbook.md#a-node-is-down
+              runbook: docs/manual/troubleshooting.md#a-node-is-down
       - alertname: KeymendClusterDown
         eval_time: 11m
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: "Only 0% of the nodes answer and serve requests."
-              runbook: docs/manual/runbook.md#the-power-was-cut
+              runbook: docs/manual/troubleshooting.md#the-power-was-cut
 
   - name: n1 crashes between all scrapes, n2 restarts twice, and few scrapes reach n3
     interval: 1m
@@ -362,11 +362,11 @@ tests:
           - exp_labels: { job: keymend, severity: critical, instance: n1 }
             exp_annotations:
               summary: "n1 restarts or stops answering repeatedly. Read its log."
-              runbook: docs/manual/runbook.md#a-node-is-down
+              runbook: docs/manual/troubleshooting.md#a-node-is-down
           - exp_labels: { job: keymend, severity: critical, instance: n3 }
             exp_annotations:
               summary: "n3 restarts or stops answering repeatedly. Read its log."
-              runbook: docs/manual/runbook.md#a-node-is-down
+              runbook: docs/manual/troubleshooting.md#a-node-is-down
 
   - name: n1 starts 3 times within 45 s and n2 twice
     interval: 15s
@@ -384,7 +384,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical, instance: n1 }
             exp_annotations:
               summary: "n1 restarts or stops answering repeatedly. Read its log."
-              runbook: docs/manual/runbook.md#a-node-is-down
+              runbook: docs/manual/troubleshooting.md#a-node-is-down
 
   - name: a replacement waits for its approval, repairs, and stalls
     interval: 1m
@@ -406,7 +406,7 @@ tests:
           - exp_labels: { job: keymend, severity: critical, instance: n1, state: awaiting_approval }
             exp_annotations:
               summary: "n1 receives no share until the operators approve it."
-              runbook: docs/manual/runbook.md#a-disk-is-destroyed
+              runbook: docs/manual/node-replacement.md#a-disk-is-destroyed
       - { alertname: KeymendNodeAwaitingApproval, eval_time: 9m, exp_alerts: [] }
       - { alertname: KeymendRecoveryStalled, eval_time: 8m, exp_alerts: [] }
       - { alertname: KeymendRecoveryStalled, eval_time: 9m30s, exp_alerts: [] }
@@ -507,13 +507,13 @@ tests:
           - exp_labels: { job: refresh-keymend-old, instance: s, severity: warning }
             exp_annotations:
               summary: "s has keys whose shares exceed the maximum age. Read its log."
-              runbook: docs/manual/runbook.md#refresh-on-a-schedule
+              runbook: docs/manual/node-replacement.md#refresh-on-a-schedule
       - alertname: KeymendShareAgeUnknown
         eval_time: 90m
         exp_alerts:
           - exp_labels: { job: keymend-dead, severity: warning }
             exp_annotations: &unknown_age
               summary: "No `keymend refresh schedule` knows the age of this cluster's shares. Start it, or read its log."
-              runbook: docs/manual/runbook.md#refresh-on-a-schedule
+              runbook: docs/manual/node-replacement.md#refresh-on-a-schedule
           - { exp_labels: { job: keymend-undated, severity: warning }, exp_annotations: *unknown_age }
           - { exp_labels: { job: keymend-absent, severity: warning }, exp_annotations: *unknown_age }

@@ -18,7 +18,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the nodes answer and serve requests."
-          runbook: docs/manual/runbook.md#the-power-was-cut
+          runbook: docs/manual/troubleshooting.md#the-power-was-cut
 
       - alert: KeymendZoneLost
         # The other zones' nodes report it, so it also covers a zone that only Prometheus can reach.
@@ -30,7 +30,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No other zone can reach a node in zone {{ $labels.zone }}."
-          runbook: docs/manual/runbook.md#a-zone-is-lost
+          runbook: docs/manual/node-replacement.md#a-zone-is-lost
 
       - alert: KeymendNodeDown
         expr: up{job=~"keymend.*"} == 0
@@ -38,7 +38,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} does not answer. Restart or replace it."
-          runbook: docs/manual/runbook.md#a-node-is-down
+          runbook: docs/manual/troubleshooting.md#a-node-is-down
 
       - alert: KeymendNodeMissing
         # Covers a node that service discovery has dropped, or that only Prometheus can reach.
@@ -49,7 +49,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} nodes cannot reach a peer, although every target answers."
-          runbook: docs/manual/runbook.md#a-node-is-down
+          runbook: docs/manual/troubleshooting.md#a-node-is-down
 
       - alert: KeymendNodeAwaitingApproval
         expr: keymend_state{state="awaiting_approval"} == 1
@@ -57,7 +57,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} receives no share until the operators approve it."
-          runbook: docs/manual/runbook.md#a-disk-is-destroyed
+          runbook: docs/manual/node-replacement.md#a-disk-is-destroyed
 
       - alert: KeymendNodeRestarting
         # The other terms cover starts without an earlier sample, and processes that no scrape reaches.
@@ -68,7 +68,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} restarts or stops answering repeatedly. Read its log."
-          runbook: docs/manual/runbook.md#a-node-is-down
+          runbook: docs/manual/troubleshooting.md#a-node-is-down
 
       - alert: KeymendNodeNotReady
         expr: keymend_ready == 0
@@ -97,7 +97,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} keys have 3 or fewer live, verified holders."
-          runbook: docs/manual/runbook.md#a-node-is-down
+          runbook: docs/manual/troubleshooting.md#a-node-is-down
 
       - alert: KeymendNodesInMinority
         expr: count by (job) (sum by (job, instance) (keymend_keys_by_holder_count{minority="true"})) > 0
@@ -105,14 +105,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} nodes reach at most half of their cell. If the other nodes are down, keys have stopped signing."
-          runbook: docs/manual/runbook.md#a-node-is-down
+          runbook: docs/manual/troubleshooting.md#a-node-is-down
 
       - alert: KeymendKeysUnrecoverable
         expr: keymend_recovery_keys{state="unrecoverable"} > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} reports {{ $value }} unrecoverable keys."
-          runbook: docs/manual/runbook.md#three-holders-are-lost
+          runbook: docs/reference/procedures.md#three-holders-are-lost
 
       - alert: KeymendRecoveryStalled
         # A replacement that waits for its approval is not serving.
@@ -151,7 +151,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "More than 25% of {{ $labels.operation }} requests fail. keymend_requests_total has their codes."
-          runbook: docs/manual/runbook.md#a-signature-is-slow-or-fails
+          runbook: docs/manual/troubleshooting.md#a-signature-is-slow-or-fails
 
       - alert: KeymendSigningSlow
         # The second term keeps one late request in a quiet cluster from paging.
@@ -164,7 +164,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "More than 0.1% of signing requests take over 300 ms."
-          runbook: docs/manual/runbook.md#a-signature-is-slow-or-fails
+          runbook: docs/manual/troubleshooting.md#a-signature-is-slow-or-fails
 
       - alert: KeymendSigningRefused
         expr: >-
@@ -238,7 +238,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has keys whose shares exceed the maximum age. Read its log."
-          runbook: docs/manual/runbook.md#refresh-on-a-schedule
+          runbook: docs/manual/node-replacement.md#refresh-on-a-schedule
 
       - alert: KeymendShareAgeUnknown
         # The schedule of the cluster with the job NAME has the job refresh-NAME. This fires if it is dead,
@@ -250,4 +250,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "No `keymend refresh schedule` knows the age of this cluster's shares. Start it, or read its log."
-          runbook: docs/manual/runbook.md#refresh-on-a-schedule
+          runbook: docs/manual/node-replacement.md#refresh-on-a-schedule

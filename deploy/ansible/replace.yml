@@ -11,6 +11,6 @@
       ansible.builtin.debug:
         msg: >-
           Each operator reads the key with `systemctl status keymend` on {{ inventory_hostname }}, and runs
-          `keymend node approve {{ keymend_node_id }} --public-key KEY`. See docs/manual/runbook.md.
+          `keymend node approve {{ keymend_node_id }} --public-key KEY`. See docs/manual/node-replacement.md.
 
     - ansible.builtin.import_role: { name: keymend, tasks_from: wait }

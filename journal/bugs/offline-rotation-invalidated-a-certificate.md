@@ -7,7 +7,7 @@ a key whose approval a rotation had omitted. That was right, but the key was no 
 and the simulated operators adopted the newest layout and a retirement before the nodes' approvals. Only 3 of the 6 voters were approved.
 
 A real command gets no votes from such nodes, fails with `NoQuorum` and changes nothing; a forced adoption restores the quorum. So the seed is the
-simulator's fault. Its operators now adopt approvals first, as `docs/manual/governance.md` advises.
+simulator's fault. Its operators now adopt approvals first, as `docs/reference/governance.md` advises.
 
 The question whether a real certificate can become invalid found a bug of the product:
 

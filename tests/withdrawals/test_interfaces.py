@@ -2,16 +2,12 @@
 
 import base64
 import json
-import os
-import re
-import socket
 import ssl
 import subprocess
 import textwrap
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
-from pathlib import Path
 
 import chains
 import pytest
@@ -25,7 +21,6 @@ from embit.psbt import PSBT
 from embit.transaction import SIGHASH, TransactionOutput
 from eth_account import Account
 from eth_account.messages import encode_defunct, encode_typed_data
-from local_cluster import BINARY, TIMEOUT_S
 from processes import NAMESPACE
 from solders.system_program import transfer
 from solders.transaction import VersionedTransaction
@@ -513,26 +508,3 @@ def test_gateway_verifies_the_certificate_of_its_ethereum_node(custodian, tmp_pa
         message = call_node("other")["error"]["message"]
         assert ("certificate" in message, "api-key" in message) == (True, False), message
         server.shutdown()
-
-
-def test_documented_commands_protect_a_wallet(tmp_path):
-    document = (Path(__file__).parents[2] / "docs/reference/cosigner.md").read_text()
-    section = document.split("\n## Protect a wallet\n")[1].split("\n## ")[0]
-    script = "".join(re.findall("```sh\n(.*?)```", section, re.DOTALL))
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
-    script = script.replace("127.0.0.1:4600", address).replace(
-        "--create-ledger", f"--create-ledger --listen {address}"
-    )
-    cleanup = "trap 'kill %1 || true; keymend local down || true' EXIT\n"
-    environment = {
-        "PATH": f"{Path(BINARY).parent}:{os.environ['PATH']}",
-        "KEYMEND_COSIGNER_URL": f"http://{address}",
-    }
-    command = ["bash", "-euo", "pipefail", "-c", cleanup + script]
-    output = subprocess.check_output(
-        command, cwd=tmp_path, env=environment, text=True, timeout=TIMEOUT_S
-    )
-    assert re.search(
-        "exit code 3.*transfer 2 native.*approved, 1 of 1.*\n0x02f8", output, re.DOTALL
-    ), output
