@@ -101,6 +101,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Scheduled refresh](scheduled-refresh.md)
 - [The SDK in virtual time](sdk-in-virtual-time.md)
 - [The main job on separate machines](separate-machines.md)
+- [Where the main job's time goes](time-breakdown.md)
 - [Memory per share](share-memory.md)
 - [Share store: a slot file instead of redb](share-store.md)
 - [Co-signers, freezes and operator keys](signing-control.md)

@@ -1,0 +1,50 @@
+# Where the main job's time goes
+
+## Method
+
+48 virtual machines with 2 cores (EPYC with IFMA) in 3 zones, 60,000 keys, and 4,000 signatures/s of the custody mix on Zipf keys, from one more machine with 8 cores.
+`benchmarks/time-breakdown/sample` read each machine's kernel counters and node metrics twice a second, and `report` gives their distribution over the machines.
+The times of rebuilds and requests are from `keymend-harness remote merge`. The sampler itself counts as "outside the node".
+
+- **Computing** is the node's user mode. **Sending** is its kernel mode, and all CPU time outside it: mostly the tunnels that carry the packets, and also the loop device of the disk.
+- **Disk** is idle time with I/O outstanding. **Withheld** is steal time. **Waiting** is all other idle time. The five add up to the machine's 2 cores.
+
+## At eed31429, one run
+
+| Phase | Limit | Half done | 90% | Last | Computing | Sending | Disk | Withheld | Waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| Create 60,000 keys | 1.6 s | 13 s | 13 s | 13 s | 23% | 40% | 3% | 12% | 22% |
+| Sign, all nodes up; median, and slowest 1% | 6.5 ms | 11.7 ms | | 55 to 93 ms | 7% | 26% | 6% | 11% | 50% |
+| Sign, a zone is 150 ms slow | 6.5 ms | 15 to 16 ms | | 105 to 366 ms | 12% | 23% | 2% | 9% | 55% |
+| Sign, a zone is cut off; the other 32 machines | 7.2 ms | 20 to 22 ms | | 75 to 116 ms | 17% | 29% | 3% | 16% | 35% |
+| Rebuild one node's 6,228 shares; that machine | 0.1 s | | | 0.81 s | 41% | 38% | 0% | 6% | 15% |
+| Rebuild a zone's 100,000 shares; its 16 machines | 0.1 s | 0.81 s | 0.94 s | 1.19 s | 20% | 28% | 1% | 11% | 40% |
+| That zone is ready: it has its OT setups too | 0.6 s | 12.4 s | 15.4 s | 15.6 s | 11% | 27% | 2% | 18% | 41% |
+| Sign at 21,600/s, the last interval without a late request | 6.5 ms | 49 ms | | 123 ms | 22% | 42% | 1% | 12% | 23% |
+
+How the limits are counted:
+
+- A signature needs 2.5 round trips, of which the median was 2.1 ms, one disk write of 0.5 ms, and 0.7 ms of arithmetic in series; with three holders, 1.4 ms.
+- The arithmetic of a creation took 2.6 ms of the background threads, and there are 96 cores.
+- A share costs its replacement 28 µs when it does nothing else ([large stores](large-stores.md)), and it has 2 cores. Six round trips add 13 ms.
+- The setups took 4.9% of a core on each replacement for 12 s.
+
+Why the last ones were last:
+
+| Phase | Cause |
+|---|---|
+| Creation | No tail: every key needs all 5 holders, so all machines finish together, at the pace of the slowest, whose host withheld 43%. A key costs 7.3 ms in the nodes and 5.9 ms outside |
+| Healthy signing | Slower machines. The median machine lost 7% of its cores and its neighbour answered in 2.1 ms; the worst lost 61%, and the worst round trip was 11.6 ms. No request waited in a node's queue |
+| A slow zone: 421 late, up to 866 ms | A fault beside a slower machine. Node 35, in a healthy zone, lost 1.1 to 1.6 of its 2 cores. A key with it and 2 slow holders has no 3 prompt ones |
+| A cut zone: 2 late, up to 312 ms | More work: the three-holder protocol sends 470 MB/s instead of 32, and the busiest machine has 2.8 times the median's traffic |
+| A zone's shares | Slower machines; the tail is 0.25 s |
+| A zone's setups | Waiting for others: a node answers one setup per 200 ms, and each has 16 new peers. Signing with five holders does not wait for them |
+| The peak | Waiting by design: every node paces its writes by 10 ms per hop, which halves the packets. The first request was late at 25,100/s, and the goodput peaked at 28,600/s |
+
+## What follows from it
+
+- Healthy signing is within twice its limit. Machines wait half of the time, for requests and for each other's round trips, so less CPU would not lower the median.
+- On these machines, a packet costs more than the arithmetic. At the peak, no function of the node has over 2% of a machine's samples, and the machines use 1.3 of their 2 cores while 0.2 are withheld.
+  So the target of 40,000/s needs fewer packets or a network without tunnels, and no further arithmetic.
+- With a zone cut off, the goodput reached 10,400/s at 1 GB/s in total, but single requests were late from 2,300/s on, beside a machine that lost 62% of its cores.
+- The late requests of a faulty zone need a second fault, the starved third holder. No choice of signers avoids it: every other set includes a slow holder.
