@@ -60,6 +60,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Limits that no design within the promises closes](limits-of-any-design.md)
 - [Boot IDs, renewal and formats of links](links.md)
 - [A history of 100,000 changes](long-history.md)
+- [The manual has the steps, and the reference has the rules](manual.md)
 - [Many clients](many-clients.md)
 - [Routing and hedging by measured response times](measured-response-times.md)
 - [Two general rules for ties and omitted changes](merge-rules.md)
