@@ -38,8 +38,8 @@ Why the last ones were last:
 | A slow zone: 421 late, up to 866 ms | A fault beside a slower machine. Node 35, in a healthy zone, lost 1.1 to 1.6 of its 2 cores. A key with it and 2 slow holders has no 3 prompt ones |
 | A cut zone: 2 late, up to 312 ms | More work: the three-holder protocol sends 470 MB/s instead of 32, and the busiest machine has 2.8 times the median's traffic |
 | A zone's shares | Slower machines; the tail is 0.25 s |
-| A zone's setups | Waiting for others: a node answers one setup per 200 ms, and each has 16 new peers. Signing with five holders does not wait for them |
-| The peak | Waiting by design: every node paces its writes by 10 ms per hop, which halves the packets. The first request was late at 25,100/s, and the goodput peaked at 28,600/s |
+| A zone's setups | Waiting by design, as read from `background.rs`: setups and pool refills share one slot per node, and each job is followed by a pause of 4 times its duration. Signing with five holders does not wait for them |
+| The peak | Waiting by design: every node paces its writes by 10 ms per hop, for 7.6 TCP segments per signature over the ramp, against 15.6 in the run at 4,000/s. The first request was late at 25,100/s, and the goodput peaked at 28,600/s |
 
 ## What follows from it
 
