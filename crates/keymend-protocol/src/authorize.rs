@@ -230,7 +230,7 @@ impl Context {
     }
 
     /// S6
-    fn check_audit_quota(
+    pub(crate) fn check_audit_quota(
         &self,
         client: PublicKey,
         permission: Permission,
@@ -250,7 +250,8 @@ impl Context {
         Ok(())
     }
 
-    /// T9: repeats the checks of a signing request that a change or the clock can fail after its admission.
+    /// T9: repeats the checks of a signing request that a change, the clock or the audit quota can
+    /// fail after its admission.
     pub(crate) fn authorize_release(
         &self,
         request: &Request,
@@ -263,7 +264,8 @@ impl Context {
             let message = format!("the client has lost the permission Sign for key_id {key_id}");
             return Err(RequestError::new(ErrorCode::PermissionDenied, message));
         }
-        check_key_policies(&self.cluster, request, key_id, namespace)
+        check_key_policies(&self.cluster, request, key_id, namespace)?;
+        self.check_audit_quota(request.authorization.client, Permission::Sign)
     }
 
     /// A disabled key cannot sign, and a destroyed key allows no operation.

@@ -1,11 +1,8 @@
 //! The inputs of the event loop.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use keymend_protocol::{
-    AuditAccount, AuditCheckpoint, Completion, KeyId, LinkId, NodeId, Priority, WriteId,
-};
+use keymend_protocol::{AuditCheckpoint, Completion, KeyId, LinkId, NodeId, Priority, WriteId};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use crate::handle::Command;
@@ -41,8 +38,8 @@ pub(crate) enum Event {
     ReleasesLogged,
     /// A checkpoint that covers new releases is durable.
     AuditCheckpointSynced(Box<AuditCheckpoint>),
-    /// These accounts, and no others, have used their part of the audit volume (S6).
-    AuditAccountsExhausted(BTreeSet<AuditAccount>),
+    /// The set of accounts that have used their part of the audit volume has changed (S6).
+    AuditRefusalsChanged,
     Stop,
 }
 

@@ -213,6 +213,8 @@ impl Driver {
             Event::JobsFinished(Priority::Signing, completions) => {
                 for completion in completions {
                     self.handle_completion(completion);
+                    // S6: the audit events of one completion count before the next is handled.
+                    self.execute_actions();
                 }
             }
             Event::JobsFinished(Priority::Background, completions) => {
@@ -238,9 +240,7 @@ impl Driver {
             Event::AuditCheckpointSynced(checkpoint) => {
                 self.node.announce_audit_checkpoint(&checkpoint)
             }
-            Event::AuditAccountsExhausted(accounts) => {
-                self.node.set_exhausted_audit_accounts(accounts)
-            }
+            Event::AuditRefusalsChanged => self.update_audit_refusals(),
             Event::Stop => self.is_stopping = true,
         }
     }
@@ -335,7 +335,13 @@ impl Driver {
             // The debug form escapes text that a peer chose.
             tracing::error!(kind = fields["kind"].as_str(), alarm = ?alarm.to_string(), "alarm");
         }
-        self.services.audit.record_event(self.unix_ms, event);
+        if self.services.audit.record_event(self.unix_ms, event) {
+            self.update_audit_refusals();
+        }
+    }
+
+    fn update_audit_refusals(&mut self) {
+        self.node.set_exhausted_audit_accounts(self.services.audit.list_refused_accounts());
     }
 
     fn restart_session(&mut self, link_id: LinkId, dialed: Option<NodeId>) {

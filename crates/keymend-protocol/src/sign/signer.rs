@@ -13,6 +13,7 @@ use crate::api::{
 };
 use crate::audit_budget::Cause;
 use crate::authorize::SignatureCheck;
+use crate::cluster::Permission;
 use crate::event::Event;
 use crate::key::{HeldVersion, KeyDescriptor, KeyRecord};
 use crate::{AuditEvent, Context, NodeId};
@@ -137,7 +138,8 @@ impl Context {
     /// Starts the sync that the release with the `signed` event would otherwise wait for. The caller
     /// has verified `request`.
     pub(super) fn record_authorization(&mut self, request: &Request, signed: &AuditEvent) {
-        if self.is_audit_available {
+        let client = request.authorization.client;
+        if self.is_audit_available && self.check_audit_quota(client, Permission::Sign).is_ok() {
             self.number_authorization(request, signed);
         }
     }

@@ -5,7 +5,7 @@ use keymend_crypto::identity::SigningKey;
 use keymend_protocol::api::Operation;
 use keymend_protocol::message::Message;
 use keymend_protocol::repair::{RepairMessage, RepairTarget};
-use keymend_protocol::{Alarm, AuditEvent, NodeId};
+use keymend_protocol::{Alarm, AuditAccount, AuditEvent, NodeId};
 use keymend_sim::{Cluster, create_sign_arguments};
 
 use crate::support::*;
@@ -166,7 +166,7 @@ fn omitted_change_from_a_peer_is_logged_once() {
 #[test]
 fn holder_with_an_exhausted_quota_joins_no_dealing_and_says_so() {
     let (mut cluster, _, key_id, holders) = start_with_key(5);
-    let accounts = [keymend_protocol::AuditAccount::Dealings];
+    let accounts = [AuditAccount::Dealings];
     for holder in &holders[..4] {
         cluster.with_node(*holder, |node| node.set_exhausted_audit_accounts(accounts.into()));
     }
@@ -175,6 +175,27 @@ fn holder_with_an_exhausted_quota_joins_no_dealing_and_says_so() {
     cluster.refresh_key(holders[4], key_id).unwrap_err();
     let can_deal = holders.map(|holder| cluster.get_node(holder).get_status().can_deal());
     assert_eq!(can_deal, [false, false, false, false, true]);
+}
+
+/// S6: a whole batch can be admitted before its first event is counted.
+#[test]
+fn client_that_exhausts_its_quota_after_admission_adds_no_event() {
+    let (mut cluster, key, _, holders) = start_with_key(5);
+    let account = AuditAccount::Client(cluster.get_client_key().get_public_key());
+    let handles = [(); 20].map(|()| cluster.send_sign_request(holders[0], &key));
+    let count_client_events = |cluster: &Cluster| {
+        let events = holders.iter().flat_map(|holder| cluster.get_audit_events(*holder));
+        events.filter(|event| event.get_account() == Some(account)).count()
+    };
+    cluster.wait_until("the first event", |cluster| count_client_events(cluster) > 0);
+    for holder in holders {
+        cluster.with_node(holder, |node| node.set_exhausted_audit_accounts([account].into()));
+    }
+    let event_count = count_client_events(&cluster);
+    for handle in handles {
+        cluster.wait_for_reply(handle);
+    }
+    assert_eq!(count_client_events(&cluster), event_count);
 }
 
 /// Makes node 1 announce a checkpoint with `sequence`, and runs for 1 s.

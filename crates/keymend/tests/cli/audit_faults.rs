@@ -291,8 +291,7 @@ async fn signatures_are_logged_while_syncs_fail_and_synced_afterwards() {
     workspace.run_command("audit query --logs .");
 }
 
-/// The reserve forbids a rotation, so each volume has space for one file. A quota admits a whole
-/// batch of 128 KB, which must fit into the other half.
+/// The reserve forbids a rotation, so each volume has space for one file, of which a client gets half.
 #[tokio::test(flavor = "multi_thread")]
 async fn one_client_cannot_use_the_audit_space_of_another() {
     let workspace = Workspace::new();

@@ -110,6 +110,7 @@ struct Health {
     log_bytes: AtomicU64,
     /// Whether `audit.archive_command` is set, succeeds and keeps up with the log.
     is_archiving: AtomicBool,
+    usage: Mutex<AccountUsage>,
 }
 
 /// Reports the events that the process loses when it exits.
@@ -180,7 +181,6 @@ struct AuditThread {
     /// The latest checkpoint that covers a new release, until a sync takes it.
     unsynced_checkpoint: Option<Checkpoint>,
     growth_rate: GrowthRate,
-    usage: AccountUsage,
     exhausted_accounts: BTreeSet<AuditAccount>,
 }
 
@@ -240,15 +240,25 @@ impl AuditWriter {
     }
 
     /// Queues `event`, which happened `time_ms` after the Unix epoch, for [`Self::submit_events`].
-    pub fn record_event(&mut self, time_ms: u64, event: AuditEvent) {
+    /// Returns whether that has changed [`Self::list_refused_accounts`].
+    pub fn record_event(&mut self, time_ms: u64, event: AuditEvent) -> bool {
         if !self.health.0.backlog.admit_event(&event) {
-            return;
+            return false;
         }
         let line = Line::from_event(&TimedEvent { time_ms, event });
+        let is_account_refused = (line.account).is_some_and(|account| {
+            self.health.0.usage.lock().queue_event(account, line.bytes.len())
+        });
         if line.is_awaited || line.kind != LineKind::Other {
             self.ring.push_line(&line);
         }
         self.unsubmitted_lines.push(line);
+        is_account_refused
+    }
+
+    /// S6: returns the accounts whose written and queued events exceed their quota.
+    pub fn list_refused_accounts(&self) -> BTreeSet<AuditAccount> {
+        self.health.0.usage.lock().get_refused_accounts().clone()
     }
 
     /// Writes the queued events to the ring, and passes them to the thread. If that is `spill_timeout`
@@ -405,7 +415,6 @@ impl AuditThread {
             has_unsigned_release: false,
             unsynced_checkpoint: None,
             growth_rate: GrowthRate::default(),
-            usage: AccountUsage::new(Instant::now()),
             exhausted_accounts: BTreeSet::new(),
         }
     }
@@ -493,7 +502,7 @@ impl AuditThread {
     }
 
     fn save_usage(&mut self) {
-        if let Err(error) = self.usage.save_changes(&self.directory) {
+        if let Err(error) = AccountUsage::save_changes(&self.health.usage, &self.directory) {
             tracing::warn!(%error, "cannot store the audit quota; a restart resets it");
         }
     }
@@ -524,16 +533,21 @@ impl AuditThread {
         let file_bytes = estimate_stored_bytes(0, log.count_bytes_until_rotation() as usize);
         let remaining_bytes = usable_bytes.max(file_bytes as u64);
         let log_bytes = self.health.log_bytes.load(Relaxed);
-        let accounts =
-            self.usage.list_exhausted_accounts(log_bytes, remaining_bytes, Instant::now());
-        if accounts != self.exhausted_accounts || self.usage.is_save_due() {
+        let mut usage = self.health.usage.lock();
+        let accounts = usage.list_exhausted_accounts(log_bytes, remaining_bytes, Instant::now());
+        let (has_refusal_changed, is_save_due) =
+            (usage.update_refused_accounts(), usage.is_save_due());
+        drop(usage);
+        if has_refusal_changed {
+            self.events.send_event(Event::AuditRefusalsChanged);
+        }
+        if accounts != self.exhausted_accounts || is_save_due {
             self.save_usage();
         }
         if accounts != self.exhausted_accounts {
             for account in accounts.difference(&self.exhausted_accounts) {
                 tracing::warn!(%account, remaining_bytes, "the audit quota is exhausted");
             }
-            self.events.send_event(Event::AuditAccountsExhausted(accounts.clone()));
             self.exhausted_accounts = accounts;
         }
     }
@@ -548,7 +562,7 @@ impl AuditThread {
                     key.sign_message(bytes).0
                 });
                 let log = AuditLog::open(&self.directory, self.options, signer)?;
-                self.usage.load_counts(&self.directory);
+                AccountUsage::load_counts(&self.health.usage, &self.directory);
                 self.log.insert(log)
             }
         };
@@ -585,11 +599,15 @@ impl AuditThread {
         self.unsigned_byte_count += byte_count;
         self.growth_rate.add_events(written_lines.len(), byte_count);
         self.health.log_bytes.fetch_add(byte_count as u64, Relaxed);
-        for line in &written_lines {
-            line.account
-                .into_iter()
-                .for_each(|account| self.usage.add_event(account, line.bytes.len()));
+        let get_usage = |line: &Line| Some((line.account?, line.bytes.len()));
+        let mut usage = self.health.usage.lock();
+        for (account, byte_count) in taken_lines.iter().filter_map(get_usage) {
+            usage.dequeue_event(account, byte_count);
         }
+        for (account, byte_count) in written_lines.into_iter().filter_map(get_usage) {
+            usage.add_event(account, byte_count);
+        }
+        drop(usage);
 
         let dropped_count = self.health.backlog.dropped_count.load(Relaxed);
         if dropped_count > 0 {

@@ -23,7 +23,7 @@ fn open_audit_thread(directory: &Path, max_file_size: u64) -> AuditThread {
 fn quota_applies_only_while_no_archive_command_keeps_up() {
     let directory = tempfile::tempdir().unwrap();
     let mut thread = open_audit_thread(directory.path(), AuditOptions::default().max_file_size);
-    thread.usage.add_event(AuditAccount::Dealings, usize::MAX / 2);
+    thread.health.usage.lock().add_event(AuditAccount::Dealings, usize::MAX / 2);
     thread.health.log_bytes.store(u64::MAX / 2, Relaxed);
     for is_archiving in [false, true] {
         thread.health.is_archiving.store(is_archiving, Relaxed);
