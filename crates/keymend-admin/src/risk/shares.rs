@@ -188,7 +188,7 @@ fn collect_settled_keys(
                 (record.key_id, record.compute_version_id(), record.holders)
                     == (*key_id, version.id, version.holders)
                     && certified.certificate.get_stage() == Stage::Settled
-                    && (certified.verify(state).is_ok() || certified.may_name_omitted_change(state))
+                    && (certified.verify(state).is_ok() || certified.may_name_missing_change(state))
             });
             if is_proved || !receives_records {
                 let key = keys.entry(*key_id).or_default();

@@ -164,7 +164,10 @@ pub(super) fn finish_pull(
     report_fork(context, link_id, &outcome);
     let (is_approved, mut has_deferred_replacement) =
         (is_link_key_approved(context, link_id), false);
-    for (_, error) in outcome.refused {
+    for (digest, error) in outcome.refused {
+        if is_approved && error == ChangeError::Uncommitted {
+            context.cluster.record_uncommitted_peer_change(digest);
+        }
         has_deferred_replacement |= error == ChangeError::TooFewPeers;
         // T12: a peer keeps a forced change to itself, and that change is no restriction.
         // T9: history exceeds the limit of freezes only if a corrupt node has a stolen operator key.

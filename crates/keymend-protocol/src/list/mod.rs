@@ -159,7 +159,7 @@ impl Listing {
         } = scan;
         // T6: neither this node nor a client can verify a key of a lifted layout.
         let is_unverifiable = |key: &mut KeyDetails| {
-            key.may_name_omitted_change(cluster) && self.filter.is_match(&key.record)
+            key.may_name_missing_change(cluster) && self.filter.is_match(&key.record)
         };
         unresolved_key_ids
             .extend(keys.extract_if(.., is_unverifiable).map(|key| key.record.key_id));
@@ -403,7 +403,7 @@ impl Listings {
         for (report, is_valid) in results {
             if is_valid {
                 listing.candidates.mark_verified(&report.key);
-            } else if !report.key.may_name_omitted_change(&context.cluster) {
+            } else if !report.key.may_name_missing_change(&context.cluster) {
                 forgers.insert(report.sender);
             }
         }

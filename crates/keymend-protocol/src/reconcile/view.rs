@@ -266,7 +266,7 @@ impl Reconciler {
             .collect();
         records.retain(|certified| !known.contains(certified));
         let is_unverifiable =
-            records.iter().any(|certified| certified.may_name_omitted_change(&context.cluster));
+            records.iter().any(|certified| certified.may_name_missing_change(&context.cluster));
         let checks: Vec<_> =
             records.iter().map(|certified| context.prepare_certificate_check(certified)).collect();
         context.start_peer_job(holder, move || {

@@ -34,6 +34,7 @@ impl RangeChecker {
 
     pub(crate) fn is_current(&self, context: &Context) -> bool {
         self.cluster.get_digest() == context.cluster.get_digest()
+            && self.cluster.may_lack_peer_changes() == context.cluster.may_lack_peer_changes()
     }
 
     /// `responses` has at most one body of each helper.

@@ -48,7 +48,7 @@ impl Answers {
         // Helpers keep no session, so this can be a late answer to a request that needed no record.
         let position = select_record_sender(&target.key_id);
         let received = contributions[position].certified.take();
-        let received = received.filter(|certified| !certified.may_name_omitted_change(cluster));
+        let received = received.filter(|certified| !certified.may_name_missing_change(cluster));
         let certified = known.cloned().or(received).ok_or(HelperRefused(senders[position]))?;
         let (record, id) = (&certified.record, certified.record.compute_version_id());
         if (record.key_id, id.digest) != (target.key_id, target.digest)

@@ -165,7 +165,7 @@ impl Routes {
         } else {
             Priority::Signing
         };
-        let is_unverifiable = matches!(&response, Response::Key(key) if key.may_name_omitted_change(&context.cluster));
+        let is_unverifiable = matches!(&response, Response::Key(key) if key.may_name_missing_change(&context.cluster));
         let check = match &response {
             Response::Key(certified) if certified.certificate.get_stage() == Stage::Settled => {
                 context.prepare_certificate_check(certified).ok()

@@ -13,6 +13,7 @@ mod damage;
 mod dealing_errors;
 mod deferred_checks;
 mod erasure;
+mod forced_layouts;
 mod forwarding;
 mod governance;
 mod growth;

@@ -1,6 +1,6 @@
 //! The merged view of a set of signed changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -49,6 +49,8 @@ pub struct ClusterState {
     pub(super) records: RecordView,
     /// Includes the adopted and lifted ones, because a later rotation can omit that decision too.
     pub(super) omitted: BTreeMap<ChangeDigest, SignedChange>,
+    /// T12: the valid changes that peers have offered without an entry. They are not stored.
+    uncommitted_peer_changes: BTreeSet<ChangeDigest>,
 }
 
 type Refusal<'a> = (&'a SignedChange, ChangeError);
@@ -139,6 +141,18 @@ impl ClusterState {
             || self.records.resolved_changes.contains(digest)
     }
 
+    /// T12: notes that a peer has the change `digest`, which a merge refused only for lack of an entry.
+    pub fn record_uncommitted_peer_change(&mut self, digest: ChangeDigest) {
+        self.uncommitted_peer_changes.insert(digest);
+    }
+
+    /// Returns whether a correct peer can have a change that no merge adds to this state: one that a
+    /// rotation has omitted (T6), or one that was forced on that peer (T12).
+    pub fn may_lack_peer_changes(&self) -> bool {
+        self.get_operator_chain().len() > 1
+            || self.uncommitted_peer_changes.iter().any(|digest| !self.is_omission_known(digest))
+    }
+
     /// T6: returns the omitted change `digest`, also after the decision on it.
     pub fn get_omitted_change(&self, digest: &ChangeDigest) -> Option<&SignedChange> {
         self.omitted.get(digest)
@@ -189,6 +203,7 @@ impl ClusterState {
             min_versions: MinVersions::default(),
             records: RecordView::default(),
             omitted: BTreeMap::new(),
+            uncommitted_peer_changes: BTreeSet::new(),
             log: Log::default(),
             vote_record: None,
         };
@@ -228,10 +243,11 @@ impl ClusterState {
             && !(may_rebuild && self.changes.len() > MAX_QUICK_REBUILD_COUNT)
     }
 
-    /// Exchanges everything but the vote record with `other`.
+    /// Exchanges everything but the vote record and the uncommitted changes of peers with `other`.
     pub fn swap_changes(&mut self, other: &mut Self) {
         std::mem::swap(self, other);
         std::mem::swap(&mut self.vote_record, &mut other.vote_record);
+        std::mem::swap(&mut self.uncommitted_peer_changes, &mut other.uncommitted_peer_changes);
     }
 
     /// Verifies and applies the new ones among `changes`, in any order. They may be of any age.

@@ -136,11 +136,11 @@ pub struct CertifiedRecord {
 
 impl CertifiedRecord {
     /// Returns whether this names a layout or a signer that `cluster` may lack through no fault of
-    /// the sender, because a rotation can have omitted it (T6). A failed check then accuses nobody.
-    pub fn may_name_omitted_change(&self, cluster: &ClusterState) -> bool {
+    /// the sender, because its change is omitted (T6) or forced (T12). A failed check then accuses nobody.
+    pub fn may_name_missing_change(&self, cluster: &ClusterState) -> bool {
         let layouts = [self.record.layout, self.record.descriptor.creation_layout];
         let mut signers = self.certificate.endorsements.iter().map(|signed| &signed.incarnation);
-        cluster.get_operator_chain().len() > 1
+        cluster.may_lack_peer_changes()
             && (layouts.into_iter().any(|layout_id| cluster.get_layout(layout_id).is_none())
                 || signers.any(|signer| !cluster.get_incarnations().contains_key(signer)))
     }
