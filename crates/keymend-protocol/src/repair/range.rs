@@ -28,7 +28,7 @@ const SCANNED_KEYS_PER_CONTRIBUTION: usize = 32;
 const PREFETCH_COUNT: usize = 16;
 
 /// The keys whose IDs begin with a number from `first` to `last`, and whose holders match.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyRange {
     /// The lowest value of the first 4 bytes, in big-endian order.
     pub first: u32,
@@ -38,8 +38,8 @@ pub struct KeyRange {
     pub any_of: Vec<NodeId>,
     /// None of these nodes holds the key.
     pub none_of: Vec<NodeId>,
-    /// This node holds the key, if there is one.
-    pub required: Option<NodeId>,
+    /// At least two nodes of each of these sets hold the key.
+    pub two_of_each: Vec<Vec<NodeId>>,
 }
 
 /// Asks for a contribution to each key in `keys` that the sender holds, if its only committed
@@ -101,10 +101,11 @@ impl KeyRange {
     }
 
     fn matches_holders(&self, holders: &Holders) -> bool {
-        let has_any = |node_ids: &[NodeId]| holders.iter().any(|holder| node_ids.contains(holder));
-        (self.any_of.is_empty() || has_any(&self.any_of))
-            && !has_any(&self.none_of)
-            && self.required.is_none_or(|node_id| holders.contains(&node_id))
+        let count_holders =
+            |node_ids: &[NodeId]| holders.iter().filter(|holder| node_ids.contains(holder)).count();
+        (self.any_of.is_empty() || count_holders(&self.any_of) > 0)
+            && count_holders(&self.none_of) == 0
+            && self.two_of_each.iter().all(|node_ids| count_holders(node_ids) >= 2)
     }
 }
 

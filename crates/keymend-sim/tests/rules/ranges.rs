@@ -285,6 +285,37 @@ fn large_pass_continues_after_long_cuts_of_a_zone() {
     }
 }
 
+/// After a cut, TCP's backoff delays each link differently. Every helper scans the whole width of each
+/// range, so the sum of the widths is the number of times that it reads its store.
+#[test]
+fn helpers_that_leave_and_return_in_turn_cause_few_further_ranges() {
+    let mut rebuild = create_large_rebuild(24, 4800);
+    for helper in rebuild.cluster.list_nodes() {
+        rebuild.cluster.set_link_delay(REQUESTER, helper, SECOND / 2);
+    }
+    let (witness, mut late_helpers) = (NodeId(4), rebuild.cluster.list_nodes());
+    late_helpers.retain(|node_id| node_id.0 % 3 == 2);
+    let widths = record_messages(&mut rebuild.cluster, move |_, recipient, message| {
+        let Message::Repair(RepairMessage::RangeRequest(request)) = message else { return None };
+        (recipient == witness).then(|| f64::from(request.keys.last - request.keys.first))
+    });
+    start_rebuild(&mut rebuild, 1);
+    for change_helper in [Cluster::pause_node, Cluster::resume_node] {
+        for helper in &late_helpers {
+            change_helper(&mut rebuild.cluster, *helper);
+            rebuild.cluster.run_for(SECOND / 5);
+        }
+        rebuild.cluster.run_for(4 * SECOND);
+    }
+    assert_recovery_by_ranges(&mut rebuild, 60 * SECOND);
+    let (range_count, min_count) = (widths.borrow().len(), rebuild.shares.len() / 16);
+    let scan_count = widths.borrow().iter().sum::<f64>() / f64::from(u32::MAX);
+    assert!(
+        range_count < 2 * min_count && scan_count < 4.0,
+        "{range_count} ranges, {scan_count} scans"
+    );
+}
+
 /// The helper answers each request for its count, so it is asked again whenever it is no suspect.
 #[test]
 fn keys_of_a_helper_that_is_dismissed_repeatedly_stay_in_the_pass() {

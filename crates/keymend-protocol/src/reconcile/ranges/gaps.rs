@@ -11,17 +11,16 @@ use super::plan::RangeAttempt;
 use crate::cluster::count_placeable;
 use crate::reconcile::ANSWER_TIMEOUT;
 use crate::repair::{KeyRange, MAX_REPAIR_TIMEOUT};
-use crate::{Context, Instant, NodeId};
+use crate::{Context, NodeId};
 
 #[derive(Default)]
 pub(super) struct Gaps(Vec<Gap>);
 
-/// The keys of `range` that have two of its `any_of` as holders.
+/// The keys of `range`, which have two holders among its needed helpers.
 struct Gap {
     range: RangeAttempt,
-    /// Those of `any_of` that may yet help. Each can hold a key together with another of `any_of`.
+    /// Those of the needed helpers that may yet help. Each can hold a key together with another one.
     awaited: Vec<NodeId>,
-    opened_at: Instant,
 }
 
 impl Gaps {
@@ -34,25 +33,26 @@ impl Gaps {
         may_help: impl Fn(NodeId) -> bool,
     ) {
         absent.retain(|holder| !range.keys.none_of.contains(holder));
-        let awaited = absent.iter().copied().filter(|holder| may_help(*holder)).collect();
-        let keys = KeyRange { any_of: absent, ..range.keys.clone() };
-        self.add_gap(context, RangeAttempt { keys, ..*range }, awaited);
-    }
-
-    /// Returns the keys of `range` to their gap, since its required holder has not answered.
-    pub(super) fn reopen_range(&mut self, context: &Context, mut range: RangeAttempt) {
-        let holder = range.keys.required.take();
-        range.keys.any_of.extend(holder);
-        self.add_gap(context, range, Vec::from_iter(holder));
-    }
-
-    fn add_gap(&mut self, context: &Context, range: RangeAttempt, awaited: Vec<NodeId>) {
+        let is_superset = |set: &[NodeId]| absent.iter().all(|holder| set.contains(holder));
+        let needed = range.get_needed_helpers();
+        // P6: a gap that has not become smaller uses up a retry.
+        let has_progressed = is_superset(needed) && absent.len() < needed.len();
+        let is_repeated = range.gap_opened_at.is_some() && !has_progressed;
+        let range = if is_repeated { range.create_retry() } else { Some(range.clone()) };
+        let Some(mut range) = range else { return };
+        range.keys.two_of_each.retain(|set| !is_superset(set));
+        range.keys.two_of_each.push(absent.clone());
+        range.gap_opened_at.get_or_insert(context.get_now());
         if self.0.iter_mut().rev().any(|gap| gap.range.append_range(&range)) {
             return;
         }
-        let mut gap = Gap { range, awaited, opened_at: context.get_now() };
-        gap.remove_needless_holders(context);
-        self.0.extend((!gap.awaited.is_empty()).then_some(gap));
+        let has_partner = |holder: NodeId| {
+            absent.iter().any(|other| can_hold_together(context, [holder, *other]))
+        };
+        let awaited: Vec<_> = (absent.iter().copied())
+            .filter(|holder| may_help(*holder) && has_partner(*holder))
+            .collect();
+        self.0.extend((!awaited.is_empty()).then_some(Gap { range, awaited }));
     }
 
     /// Stops waiting for `holder`, which cannot help with ranges.
@@ -63,24 +63,11 @@ impl Gaps {
         });
     }
 
-    /// Removes and returns the keys of each awaited holder that `can_help`. No key is returned twice.
-    pub(super) fn take_ranges(
-        &mut self,
-        context: &Context,
-        can_help: impl Fn(NodeId) -> bool,
-    ) -> Vec<RangeAttempt> {
-        let mut ranges = Vec::new();
-        self.0.retain_mut(|gap| {
-            while let Some(index) = gap.awaited.iter().position(|holder| can_help(*holder)) {
-                let holder = gap.awaited.remove(index);
-                gap.range.keys.any_of.retain(|other| *other != holder);
-                let keys = KeyRange { required: Some(holder), ..gap.range.keys.clone() };
-                ranges.push(RangeAttempt { keys, ..gap.range });
-                gap.remove_needless_holders(context);
-            }
-            !gap.awaited.is_empty()
-        });
-        ranges
+    /// Removes and returns each gap with an awaited holder that `can_help`. Its ranges ask all holders
+    /// that have returned by then, and leave a smaller gap for the others.
+    pub(super) fn take_ranges(&mut self, can_help: impl Fn(NodeId) -> bool) -> Vec<RangeAttempt> {
+        let has_helper = |gap: &mut Gap| gap.awaited.iter().any(|holder| can_help(*holder));
+        self.0.extract_if(.., has_helper).map(|gap| gap.range).collect()
     }
 
     /// Returns the gaps for which the pulls still wait. They wait at least `min_timeout`.
@@ -92,20 +79,12 @@ impl Gaps {
         self.0.iter().filter_map(move |gap| {
             let is_responsive = gap.awaited.iter().any(|holder| context.is_responsive(*holder));
             let timeout = if is_responsive { MAX_REPAIR_TIMEOUT } else { ANSWER_TIMEOUT };
-            (context.get_now() - gap.opened_at < timeout.max(min_timeout))
+            (context.get_now() - gap.range.gap_opened_at? < timeout.max(min_timeout))
                 .then_some(&gap.range.keys)
         })
     }
 }
 
-impl Gap {
-    fn remove_needless_holders(&mut self, context: &Context) {
-        let absent = &self.range.keys.any_of;
-        self.awaited.retain(|holder| {
-            absent.iter().any(|other| can_hold_together(context, [*holder, *other]))
-        });
-    }
-}
 /// Returns whether some key could have this node and both `peers` among its holders.
 fn can_hold_together(context: &Context, peers: [NodeId; 2]) -> bool {
     let layouts = context.cluster.get_active_layouts();

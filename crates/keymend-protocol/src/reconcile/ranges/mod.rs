@@ -176,16 +176,16 @@ impl Reconciler {
         let Some(pass) = &mut self.range_pass else { return };
         let is_trusted =
             |holder| ready.contains(&holder) && !self.repairs.is_suspect(holder, context.get_now());
-        let mut ranges = pass.gaps.take_ranges(context, is_trusted);
+        let mut ranges = pass.gaps.take_ranges(is_trusted);
         if ranges.is_empty() && pass.plan.list_spans().next().is_none() {
-            ranges = pass.gaps.take_ranges(context, |holder| ready.contains(&holder));
+            ranges = pass.gaps.take_ranges(|holder| ready.contains(&holder));
         }
-        for mut range in ranges.into_iter().rev() {
+        for mut range in ranges {
             // The pulls have already opened tasks for the keys below that bucket.
             let keys = &mut range.keys;
             keys.first = keys.first.max(u32::from_be_bytes([pass.finished_bucket, 0, 0, 0]));
             if keys.first <= keys.last {
-                pass.plan.prepend_span(range);
+                pass.plan.add_span(range);
             }
         }
     }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::helpers::are_enough;
-use super::plan::RangeAttempt;
 use super::{OpenRange, RangePass};
 use crate::reconcile::Reconciler;
 use crate::reconcile::traffic::MIN_WINDOW_KEYS;
@@ -56,10 +55,8 @@ impl Reconciler {
             self.queue.rate_limiter.consume_units(expected_count - 1, rate);
         }
         let absent = context.links.get_cell_peers().iter().filter(|peer| !helpers.contains(peer));
-        if attempt.keys.required.is_none() {
-            let may_help = |holder| !pass.helpers.has_declined(holder);
-            pass.gaps.add_range(context, &attempt, absent.copied().collect(), may_help);
-        }
+        let may_help = |holder| !pass.helpers.has_declined(holder);
+        pass.gaps.add_range(context, &attempt, absent.copied().collect(), may_help);
         let keys = attempt.keys.clone();
         self.round_count += 1;
         let range = OpenRange {
@@ -92,11 +89,11 @@ impl Reconciler {
         let has_full_sets = !absent.is_empty()
             && layouts.any(|placement| placement.can_place_together(context.id, &live));
         plan.prioritize_holders(absent, has_full_sets);
-        let required = plan.find_next_span()?.required;
+        let needed = plan.find_next_span()?.get_needed_helpers();
         let helpers: Vec<_> = ready
             .iter()
             .copied()
-            .filter(|peer| is_trusted(peer) || Some(*peer) == required)
+            .filter(|peer| is_trusted(peer) || needed.contains(peer))
             .collect();
         Some(if are_enough(context, helpers.len()) { helpers } else { ready.to_vec() })
     }
@@ -155,11 +152,8 @@ impl Reconciler {
                 .answered_at
                 .map_or(stalled_at, |time| time + MIN_REPAIR_TIMEOUT.max(majority_delay));
             let is_overdue = |helper: &&NodeId| {
-                let deadline = if range.attempt.keys.required == Some(**helper) {
-                    stalled_at
-                } else {
-                    late_at
-                };
+                let is_needed = range.attempt.get_needed_helpers().contains(helper);
+                let deadline = if is_needed { stalled_at } else { late_at };
                 context.get_now() > deadline || linked.binary_search(helper).is_err()
             };
             overdue.extend(range.awaited.iter().filter(is_overdue));
@@ -196,10 +190,6 @@ impl Reconciler {
         }
         if !range_ids.is_empty() {
             pass.helpers.mark_overdue(context, helper);
-            let spans = pass.plan.take_spans_requiring(helper);
-            for retry in spans.iter().filter_map(RangeAttempt::create_retry) {
-                pass.gaps.reopen_range(context, retry);
-            }
             pass.progressed_at = context.get_now();
         }
         range_ids.retain(|range_id| pass.open[range_id].awaited.is_empty());

@@ -26,15 +26,9 @@ impl RangePass {
         if !range.dismissed.is_empty()
             && let Some(mut retry) = range.attempt.create_retry()
         {
-            match retry.keys.required {
-                Some(holder) if range.dismissed.contains(&holder) => {
-                    self.gaps.reopen_range(context, retry)
-                }
-                _ => {
-                    retry.keys.any_of = std::mem::take(&mut range.dismissed);
-                    self.plan.prepend_span(retry)
-                }
-            }
+            retry.keys.any_of = std::mem::take(&mut range.dismissed);
+            retry.keys.any_of.sort_unstable();
+            self.plan.add_span(retry);
         }
         let responses = std::mem::take(&mut range.responses);
         self.checker.take_if(|checker| !checker.is_current(context));
