@@ -120,13 +120,22 @@ pub(super) fn decide_page(voters: &Voters, own_id: NodeId, reports: &[PageReport
             keys.entry(row.key_id).or_default().entry(*row).or_default().extend(&report.node_ids);
         }
     }
+    // Most rows of a page have the same reporters.
+    let mut verdicts = BTreeMap::<Vec<NodeId>, bool>::new();
+    let mut has_witnesses = |reporters: &Vec<NodeId>| match verdicts.get(reporters) {
+        Some(verdict) => *verdict,
+        None => {
+            let verdict = voters.has_witnesses(|id| reporters.contains(id));
+            *verdicts.entry(reporters.clone()).or_insert(verdict)
+        }
+    };
     let mut decision = PageDecision::default();
     for (key_id, rows) in keys {
         let own = rows.iter().find(|(_, reporters)| reporters.contains(&own_id));
         let own_rank = own.map(|(row, _)| row.rank);
-        let accepted = rows.iter().rfind(|(row, reporters)| {
-            Some(row.rank) > own_rank && voters.has_witnesses(|id| reporters.contains(id))
-        });
+        let accepted = rows
+            .iter()
+            .rfind(|(row, reporters)| Some(row.rank) > own_rank && has_witnesses(reporters));
         let known_rank = accepted.map(|(row, _)| row.rank).or(own_rank);
         let higher = rows.iter().filter(|(row, _)| Some(row.rank) > known_rank);
         let is_ahead = |node_id: &NodeId| higher.clone().any(|(_, ids)| ids.contains(node_id));

@@ -11,8 +11,10 @@ mod round;
 mod row;
 mod scan;
 mod table;
+mod window;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::THRESHOLD;
@@ -46,6 +48,10 @@ const MAX_UNWRITTEN_ROWS: usize = 1 << 16;
 const MAX_UNDETERMINED_KEYS: usize = 1 << 16;
 /// R9: the pause between the steps of an urgent pass.
 const URGENT_STEP_DELAY: Duration = Duration::from_millis(2);
+/// S6: the steps that a round has open or is deciding, and the requests that wait for a node's job.
+const MAX_OPEN_STEPS: u32 = 32;
+/// R9: the steps that a round starts after each pause, if signing leaves it the cores.
+const ROUND_STEPS_PER_PAUSE: u32 = 2;
 /// About the CPU time of one slice of a scan.
 const SLICE_DURATION: Duration = Duration::from_millis(4);
 /// Creations make the catalogs differ all the time, so any other pass is slow.
@@ -104,7 +110,8 @@ impl From<CatalogTimer> for Timer {
 pub(crate) enum CatalogResult {
     /// With whether the write has succeeded.
     Written(bool),
-    Answer(NodeId, u64, CatalogAnswer),
+    /// With the ID of the step that each answers.
+    Answers(NodeId, Vec<(u64, CatalogAnswer)>),
     /// With the ID of its job.
     Scanned(u64, Option<ScannedSlice>),
     /// With the ID of its job, and the number of stored rows. The decision has only this node's keys.
@@ -118,8 +125,8 @@ pub(crate) struct Catalog {
     is_writing: bool,
     /// Whether a row of an own entry may be unwritten. No peer could supply it if all holders lack it.
     needs_scan: bool,
-    /// S6: the nodes whose request a job answers, and the latest request that each has sent since.
-    served_nodes: BTreeMap<NodeId, Option<(u64, CatalogQuery)>>,
+    /// S6: the nodes whose requests a job answers, and the latest requests that each has sent since.
+    served_nodes: BTreeMap<NodeId, VecDeque<(u64, CatalogQuery)>>,
     /// Whether a scan has begun. Before, it covers every entry, so a rebuild writes no row.
     has_scanned: bool,
     /// Where the unfinished scan continues.
@@ -127,8 +134,8 @@ pub(crate) struct Catalog {
     pass: Option<Pass>,
     /// The layouts whose majority the round needs. While there are any, `pass` is the round's.
     unchecked_layouts: Vec<LayoutId>,
-    /// The job on which the scan or the pass waits.
-    awaited_job: Option<u64>,
+    /// The jobs on which the scan or the pass waits.
+    awaited_jobs: BTreeSet<u64>,
     /// The layouts that were active when the latest scan began.
     layouts: Vec<LayoutId>,
     /// Whether the next step follows at once, and whether all steps of this pass do.
@@ -161,8 +168,7 @@ impl Catalog {
                 self.timer = None;
                 self.advance_comparison(context, reconciler);
             }
-            CatalogTimer::EndStep(step_id) if self.is_open_step(step_id) => self.end_step(context),
-            CatalogTimer::EndStep(_) => {}
+            CatalogTimer::EndStep(step_id) => self.end_step(context, step_id),
         }
     }
 
@@ -185,12 +191,11 @@ impl Catalog {
             }
             _ if !is_member => {}
             CatalogMessage::Request(step_id, query) => {
-                self.answer_query(context, sender, step_id, query)
+                self.queue_query(context, sender, step_id, query)
             }
-            CatalogMessage::Response(step_id, answer) if self.is_open_step(step_id) => {
-                self.record_answer(context, sender, Some(answer))
+            CatalogMessage::Response(step_id, answer) => {
+                self.record_answer(context, step_id, sender, Some(answer))
             }
-            CatalogMessage::Response(..) => {}
         }
     }
 
@@ -199,14 +204,17 @@ impl Catalog {
             CatalogResult::Written(is_stored) => {
                 (self.is_writing, self.needs_scan) = (false, self.needs_scan || !is_stored)
             }
-            CatalogResult::Answer(node_id, step_id, answer) => {
-                context.send_message(node_id, CatalogMessage::Response(step_id, answer));
-                if let Some(Some((step_id, query))) = self.served_nodes.remove(&node_id) {
-                    self.answer_query(context, node_id, step_id, query);
+            CatalogResult::Answers(node_id, answers) => {
+                for (step_id, answer) in answers {
+                    context.send_message(node_id, CatalogMessage::Response(step_id, answer));
+                }
+                let queries = self.served_nodes.remove(&node_id).unwrap_or_default();
+                if !queries.is_empty() {
+                    self.answer_queries(context, node_id, queries);
                 }
             }
             CatalogResult::Scanned(job_id, _) | CatalogResult::Decided(job_id, ..)
-                if self.awaited_job.take_if(|awaited| *awaited == job_id).is_none() => {}
+                if !self.awaited_jobs.remove(&job_id) => {}
             CatalogResult::Scanned(_, None) => {
                 self.schedule_advance(context, BACKGROUND_STEP_DELAY)
             }
@@ -292,7 +300,9 @@ impl Catalog {
     }
 
     pub(crate) fn handle_peer_disconnected(&mut self, context: &mut Context, peer: NodeId) {
-        self.record_answer(context, peer, None);
+        for step_id in Vec::from_iter(self.pass.iter().flat_map(Pass::list_step_ids)) {
+            self.record_answer(context, step_id, peer, None);
+        }
     }
 }
 
@@ -315,7 +325,7 @@ impl Catalog {
         }
     }
 
-    fn answer_query(
+    fn queue_query(
         &mut self,
         context: &mut Context,
         sender: NodeId,
@@ -326,28 +336,44 @@ impl Catalog {
         if !parent.has_children() {
             return context.report_misbehavior(sender, "a catalog query has an invalid prefix");
         }
-        if let Some(next) = self.served_nodes.get_mut(&sender) {
-            *next = Some((step_id, query));
-            return;
+        let Some(queries) = self.served_nodes.get_mut(&sender) else {
+            return self.answer_queries(context, sender, [(step_id, query)].into());
+        };
+        if queries.len() == MAX_OPEN_STEPS as usize {
+            queries.pop_front();
         }
-        self.served_nodes.insert(sender, None);
+        queries.push_back((step_id, query));
+    }
+
+    fn answer_queries(
+        &mut self,
+        context: &mut Context,
+        sender: NodeId,
+        queries: VecDeque<(u64, CatalogQuery)>,
+    ) {
+        self.served_nodes.insert(sender, VecDeque::new());
         // A row counts from its announcement, not from the next tick.
         self.write_rows(context);
         start_table_job(context, move |mut table| {
-            let answer = match query {
-                CatalogQuery::Summaries(parent) => {
-                    table.read_summaries(parent).map(Box::new).map(CatalogAnswer::Summaries)
-                }
-                CatalogQuery::Rows(page, known) => {
-                    table.read_page(page, MAX_MESSAGE_ROWS).map(|rows| {
-                        let digest = compute_page_digest(&rows);
-                        let index = known.iter().position(|other| *other == digest);
-                        index.map_or(CatalogAnswer::Rows(rows), CatalogAnswer::KnownRows)
-                    })
-                }
-            };
-            CatalogResult::Answer(sender, step_id, answer.unwrap_or(CatalogAnswer::Unavailable))
+            let answers = queries.into_iter().map(|(step_id, query)| {
+                (step_id, read_answer(&mut table, query).unwrap_or(CatalogAnswer::Unavailable))
+            });
+            CatalogResult::Answers(sender, answers.collect())
         });
+    }
+}
+
+fn read_answer(table: &mut CatalogTable<'_>, query: CatalogQuery) -> Option<CatalogAnswer> {
+    match query {
+        CatalogQuery::Summaries(parent) => {
+            table.read_summaries(parent).map(Box::new).map(CatalogAnswer::Summaries)
+        }
+        CatalogQuery::Rows(page, known) => {
+            let rows = table.read_page(page, MAX_MESSAGE_ROWS)?;
+            let digest = (!known.is_empty()).then(|| compute_page_digest(&rows));
+            let index = known.iter().position(|other| Some(*other) == digest);
+            Some(index.map_or(CatalogAnswer::Rows(rows), CatalogAnswer::KnownRows))
+        }
     }
 }
 
@@ -358,18 +384,32 @@ impl Catalog {
         let is_unchecked =
             |id: &&LayoutId| self.unchecked_layouts.contains(id) || !previous.contains(id);
         self.unchecked_layouts = self.layouts.iter().filter(is_unchecked).copied().collect();
-        (self.has_scanned, self.scan_start, self.awaited_job) = (true, Some(KeyId::MIN), None);
-        self.pass = None;
+        (self.has_scanned, self.scan_start) = (true, Some(KeyId::MIN));
+        self.abandon_pass();
         self.schedule_advance(context, Duration::ZERO);
+    }
+
+    fn abandon_pass(&mut self) {
+        self.pass = None;
+        self.awaited_jobs.clear();
+    }
+
+    /// Returns whether another piece of the scan or of a pass may start. Only a round that conclusions
+    /// wait for has several, because all nodes of a cell make the other passes at the same time.
+    fn can_start_work(&self, context: &Context) -> bool {
+        let step_count = self.pass.as_ref().map_or(0, |pass| pass.list_step_ids().len());
+        let is_concurrent = self.pass.is_some() && !can_defer_work(context);
+        let max_count = if is_concurrent { context.throttle_rate(MAX_OPEN_STEPS) } else { 1 };
+        step_count + self.awaited_jobs.len() < max_count as usize
     }
 
     fn is_round_pass(&self) -> bool {
         !self.unchecked_layouts.is_empty()
     }
 
-    /// Does the next piece of the scan or of a pass, unless one is unfinished.
+    /// Starts the next pieces of the scan or of a pass, unless too many are unfinished.
     fn advance_comparison(&mut self, context: &mut Context, reconciler: &Reconciler) {
-        if context.state != NodeState::Serving || self.awaited_job.is_some() {
+        if context.state != NodeState::Serving || !self.can_start_work(context) {
             return;
         }
         if !self.has_scanned {
@@ -389,11 +429,11 @@ impl Catalog {
             self.needs_scan &= self.scan_start.is_some();
             self.scan_start.get_or_insert(KeyId::MIN);
         }
-        let id = self.create_id(context);
         if let Some(start) = self.scan_start {
+            let id = self.create_id(context);
             let (keys, limit) = (OwnKeys::take_snapshot(context), context.limits.catalog_page_rows);
             let rows = std::mem::take(&mut self.unwritten);
-            self.awaited_job = Some(id);
+            self.awaited_jobs.insert(id);
             return start_table_job(context, move |mut table| {
                 let _ = table.raise_rows(rows);
                 CatalogResult::Scanned(id, keys.scan_slice(&mut table, start, 8 * limit))
@@ -402,29 +442,40 @@ impl Catalog {
         let layouts = if self.is_round_pass() { &self.unchecked_layouts } else { &self.layouts };
         let voters = Voters::new(&context.cluster, context.id, layouts);
         if voters.has_majority(|node_id| context.is_responsive(*node_id)) {
-            return self.pass.get_or_insert_with(Pass::new).start_step(context, id, voters);
+            return self.start_steps(context, Arc::new(voters));
         }
         // A new link or the next tick tries again.
         context.catalog.awaited_since.take_if(|_| context.catalog.is_finished);
     }
 
-    fn is_open_step(&self, step_id: u64) -> bool {
-        self.pass.as_ref().and_then(Pass::get_step_id) == Some(step_id)
+    fn start_steps(&mut self, context: &mut Context, voters: Arc<Voters>) {
+        for _ in 0..context.throttle_rate(ROUND_STEPS_PER_PAUSE) {
+            let step_id = self.create_id(context);
+            let pass = self.pass.get_or_insert_with(Pass::new);
+            // The end of an open step or of a job continues the pass.
+            if pass.start_step(context, step_id, &voters).is_none() || !self.can_start_work(context)
+            {
+                return;
+            }
+        }
+        self.schedule_advance(context, URGENT_STEP_DELAY);
     }
 
     fn record_answer(
         &mut self,
         context: &mut Context,
+        step_id: u64,
         sender: NodeId,
         answer: Option<CatalogAnswer>,
     ) {
-        if self.pass.as_mut().is_some_and(|pass| pass.record_answer(context, sender, answer)) {
-            self.end_step(context);
+        let Some(pass) = &mut self.pass else { return };
+        if pass.record_answer(context, step_id, sender, answer) {
+            self.end_step(context, step_id);
         }
     }
 
-    fn end_step(&mut self, context: &mut Context) {
-        match self.pass.as_mut().and_then(|pass| pass.end_step(context)) {
+    fn end_step(&mut self, context: &mut Context, step_id: u64) {
+        match self.pass.as_mut().and_then(|pass| pass.end_step(context, step_id)) {
             None => {}
             Some(StepOutcome::Failed) => {
                 let delay = if self.is_round_pass() { RETRY_DELAY } else { BACKGROUND_STEP_DELAY };
@@ -435,7 +486,7 @@ impl Catalog {
             Some(StepOutcome::Voted(page, voters, reports)) => {
                 let (job_id, own_id) = (self.create_id(context), context.id);
                 let keys = OwnKeys::take_snapshot(context);
-                self.awaited_job = Some(job_id);
+                self.awaited_jobs.insert(job_id);
                 start_table_job(context, move |mut table| {
                     let mut decision = decide_page(&voters, own_id, &reports);
                     // The decision holds for this process even if the disk is full.
@@ -463,7 +514,7 @@ impl Catalog {
         // A later doubt cannot concern this process, which takes part in each dealing of its keys.
         if self.is_round_pass() {
             if known.len() + undetermined.len() > MAX_UNDETERMINED_KEYS {
-                self.pass = None;
+                self.abandon_pass();
                 return self.schedule_advance(context, PASS_INTERVAL);
             }
             known.extend(undetermined.keys());
@@ -474,7 +525,7 @@ impl Catalog {
                 context.emit_event(Event::KeySuspected { sender, key_id });
             }
         }
-        if self.pass.as_ref().is_some_and(Pass::is_finished) {
+        if self.pass.as_ref().is_some_and(Pass::is_finished) && self.awaited_jobs.is_empty() {
             return self.finish_pass(context);
         }
         let is_urgent = self.pass.as_ref().is_some_and(|pass| pass.was_step_needless)

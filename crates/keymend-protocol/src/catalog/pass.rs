@@ -1,13 +1,16 @@
-//! A pass: the comparison of this node's catalog with those of its cells, one step at a time.
+//! A pass: the comparison of this node's catalog with those of its cells, in steps.
 //!
 //! K3: a step sends one request at one instant, on existing links only, and decides from its answers
-//! alone. So nodes that are restored in turn never add up to a majority.
+//! alone. So nodes that are restored in turn never add up to a majority. The open and the
+//! planned steps cover disjoint sets of keys, so their order does not matter.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::decide::{ChildStep, PageReport, Voters, decide_child_step};
 use super::row::{CHILD_COUNT, Page, Prefix, Row, Summary, compute_page_digest};
+use super::window::{Reservation, RowWindow};
 use super::{CatalogAnswer, CatalogMessage, CatalogQuery, CatalogTimer};
 use crate::schedule::TimerId;
 use crate::{Context, Instant, NodeId};
@@ -18,44 +21,49 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 /// Once a majority has answered, the others get this long, or as long again as the majority took.
 const GRACE_PERIOD: Duration = Duration::from_millis(50);
 
-/// R11: pages start with this many rows, and double while their steps take less than this long.
-const MIN_PAGE_ROWS: usize = 32;
-const FAST_STEP_DURATION: Duration = Duration::from_millis(250);
-
 /// Ten million rows need no summary at this depth, so a corrupt member of a fast majority may cause it.
 const SUSPICIOUS_DEPTH: u8 = 6;
 
 pub(super) struct Pass {
     /// The steps that have not started. The last is the next.
     backlog: Vec<Work>,
-    step: Option<Step>,
-    /// The peers that have missed a step. Their answers count, but no step waits for them or fetches from them.
+    /// The open steps, by ID.
+    steps: BTreeMap<u64, Step>,
+    /// The peers that have missed their latest step. Their answers count, but no step waits for them.
     late_peers: BTreeSet<NodeId>,
+    /// The peers that have left a fetch unanswered. They get no further one.
+    failed_sources: BTreeSet<NodeId>,
     /// Whether each step waits for all peers until its timeout, so that they can outvote a fast one.
     awaits_all_peers: bool,
     /// Whether the latest step found a prefix without rows, which only a false count can have queued.
     pub(super) was_step_needless: bool,
     failure_count: u32,
-    page_rows: usize,
+    window: RowWindow,
 }
 
 enum Work {
     Summarize(Prefix),
-    /// Gets this node's rows and those of one of these peers, so that most peers only send a digest.
-    Fetch(Page, Vec<NodeId>),
+    /// Gets this node's rows and those of one of the `sources`, so that most peers only send a digest.
+    Fetch {
+        page: Page,
+        row_count: usize,
+        sources: Vec<NodeId>,
+    },
     /// Gets every node's rows. Those of the reports are known.
     Vote(Page, Vec<PageReport>),
 }
 
 struct Step {
-    step_id: u64,
-    voters: Voters,
+    voters: Arc<Voters>,
     work: Work,
     awaited: BTreeSet<NodeId>,
     answers: BTreeMap<NodeId, CatalogAnswer>,
-    started_at: Instant,
+    reservation: Reservation,
+    /// The `failure_count` of the pass at the start, so that steps that fail together count once.
+    failure_count: u32,
     timer: TimerId,
-    has_quorum: bool,
+    /// When this node and a majority had answered.
+    quorum_at: Option<Instant>,
 }
 
 /// How a step has ended.
@@ -67,14 +75,22 @@ pub(super) enum StepOutcome {
     /// These children of a prefix have no row that this node lacks.
     Finished(Page),
     /// A majority has shown its rows of this page.
-    Voted(Page, Voters, Vec<PageReport>),
+    Voted(Page, Arc<Voters>, Vec<PageReport>),
 }
 
 impl Work {
     fn get_prefix(&self) -> Prefix {
         match self {
             Self::Summarize(prefix) => *prefix,
-            Self::Fetch(page, _) | Self::Vote(page, _) => page.parent,
+            Self::Fetch { page, .. } | Self::Vote(page, _) => page.parent,
+        }
+    }
+
+    fn estimate_row_count(&self) -> usize {
+        match self {
+            Self::Summarize(_) => 0,
+            Self::Fetch { row_count, .. } => *row_count,
+            Self::Vote(_, known) => known.iter().map(|report| report.rows.len()).max().unwrap_or(0),
         }
     }
 }
@@ -83,39 +99,43 @@ impl Pass {
     pub(super) fn new() -> Self {
         Self {
             backlog: vec![Work::Summarize(Prefix::default())],
-            step: None,
+            steps: BTreeMap::new(),
             late_peers: BTreeSet::new(),
+            failed_sources: BTreeSet::new(),
             awaits_all_peers: false,
             was_step_needless: false,
             failure_count: 0,
-            page_rows: MIN_PAGE_ROWS,
+            window: RowWindow::new(),
         }
     }
 
     pub(super) fn is_finished(&self) -> bool {
-        self.backlog.is_empty() && self.step.is_none()
+        self.backlog.is_empty() && self.steps.is_empty()
     }
 
-    pub(super) fn get_step_id(&self) -> Option<u64> {
-        self.step.as_ref().map(|step| step.step_id)
+    pub(super) fn list_step_ids(&self) -> impl ExactSizeIterator<Item = u64> {
+        self.steps.keys().copied()
     }
 
-    /// Starts the next step, unless one is open.
-    pub(super) fn start_step(&mut self, context: &mut Context, step_id: u64, voters: Voters) {
-        if self.step.is_some() {
-            return;
-        }
-        let Some(work) = self.backlog.pop() else { return };
+    /// Starts the next step, unless there is none or the window is full.
+    pub(super) fn start_step(
+        &mut self,
+        context: &mut Context,
+        step_id: u64,
+        voters: &Arc<Voters>,
+    ) -> Option<()> {
+        let reserved_count = self.steps.values().map(|step| step.reservation.row_count).sum();
+        let row_count = self.backlog.last()?.estimate_row_count();
+        let reservation = self.window.reserve_rows(context.get_now(), row_count, reserved_count)?;
+        let work = self.backlog.pop()?;
         self.awaits_all_peers |=
             work.get_prefix().depth >= SUSPICIOUS_DEPTH || !context.catalog.undetermined.is_empty();
         let mut awaited = context.links.get_cell_peers().clone();
         let query = match &work {
             Work::Summarize(prefix) => CatalogQuery::Summaries(*prefix),
-            Work::Fetch(page, sources) => {
-                let sources =
-                    Vec::from_iter(sources.iter().filter(|id| !self.late_peers.contains(id)));
-                let source = sources.get(step_id as usize % sources.len().max(1));
-                awaited.retain(|peer| Some(&peer) == source);
+            Work::Fetch { page, sources, .. } => {
+                let source = self.select_source(sources, step_id);
+                awaited.retain(|peer| Some(*peer) == source);
                 CatalogQuery::Rows(*page, Vec::new())
             }
             Work::Vote(page, known) => {
@@ -129,68 +149,81 @@ impl Pass {
             context.send_message(*node_id, CatalogMessage::Request(step_id, query.clone()));
         }
         let timeout = STEP_TIMEOUT * (1 << self.failure_count.min(MAX_TIMEOUT_DOUBLINGS));
-        self.step = Some(Step {
-            step_id,
-            voters,
+        let step = Step {
+            voters: voters.clone(),
             work,
             awaited,
             answers: BTreeMap::new(),
-            started_at: context.get_now(),
+            reservation,
+            failure_count: self.failure_count,
             timer: context.start_timer(timeout, CatalogTimer::EndStep(step_id)),
-            has_quorum: false,
-        });
+            quorum_at: None,
+        };
+        self.steps.insert(step_id, step);
+        Some(())
+    }
+
+    /// Takes the `sources` in turn, and a late one only if no other remains.
+    fn select_source(&self, sources: &[NodeId], step_id: u64) -> Option<NodeId> {
+        let usable = sources.iter().copied().filter(|id| !self.failed_sources.contains(id));
+        let (late, timely): (Vec<_>, _) = usable.partition(|id| self.late_peers.contains(id));
+        let candidates = if timely.is_empty() { late } else { timely };
+        candidates.get(step_id as usize % candidates.len().max(1)).copied()
     }
 
     /// Records that `sender` has given `answer`, or will give none. Returns whether the step can end.
     pub(super) fn record_answer(
         &mut self,
         context: &mut Context,
+        step_id: u64,
         sender: NodeId,
         answer: Option<CatalogAnswer>,
     ) -> bool {
-        let Some(step) = &mut self.step else { return false };
+        let Some(step) = self.steps.get_mut(&step_id) else { return false };
         if !step.awaited.remove(&sender) {
             return false;
         }
         let is_valid = |answer: &CatalogAnswer| match (&step.work, answer) {
             (Work::Summarize(_), CatalogAnswer::Summaries(_)) => true,
             (Work::Vote(_, known), CatalogAnswer::KnownRows(index)) => *index < known.len(),
-            (Work::Fetch(page, _) | Work::Vote(page, _), CatalogAnswer::Rows(rows)) => {
+            (Work::Fetch { page, .. } | Work::Vote(page, _), CatalogAnswer::Rows(rows)) => {
                 are_rows_valid(page, rows)
             }
             _ => false,
         };
         step.answers.extend(answer.filter(is_valid).map(|answer| (sender, answer)));
         let has_answered = |node_id: &NodeId| step.answers.contains_key(node_id);
-        if !step.has_quorum && has_answered(&context.id) && step.voters.has_majority(has_answered) {
-            step.has_quorum = true;
+        if step.quorum_at.is_none()
+            && has_answered(&context.id)
+            && step.voters.has_majority(has_answered)
+        {
+            step.quorum_at = Some(context.get_now());
             if !self.awaits_all_peers {
                 context.cancel_timer(step.timer);
-                let delay = GRACE_PERIOD.max(context.get_now() - step.started_at);
-                step.timer = context.start_timer(delay, CatalogTimer::EndStep(step.step_id));
+                let delay = GRACE_PERIOD.max(context.get_now() - step.reservation.started_at);
+                step.timer = context.start_timer(delay, CatalogTimer::EndStep(step_id));
             }
         }
         step.awaited.is_empty()
-            || (step.has_quorum
+            || (step.quorum_at.is_some()
                 && !self.awaits_all_peers
                 && step.awaited.is_subset(&self.late_peers))
     }
 
-    pub(super) fn end_step(&mut self, context: &mut Context) -> Option<StepOutcome> {
-        let Step { voters, work, awaited, answers, started_at, timer, has_quorum, .. } =
-            self.step.take()?;
+    /// Returns `None` if the step is not open.
+    pub(super) fn end_step(&mut self, context: &mut Context, step_id: u64) -> Option<StepOutcome> {
+        let Step { voters, work, awaited, answers, reservation, failure_count, timer, quorum_at } =
+            self.steps.remove(&step_id)?;
         context.cancel_timer(timer);
         let is_empty = |answer: &CatalogAnswer| matches!(answer, CatalogAnswer::Summaries(summaries) if **summaries == [Summary::default(); CHILD_COUNT]);
         self.was_step_needless = answers.values().all(is_empty);
-        let (prefix, is_fetch) = (work.get_prefix(), matches!(work, Work::Fetch(..)));
-        if context.get_now() - started_at >= FAST_STEP_DURATION {
-            self.page_rows = MIN_PAGE_ROWS.max(self.page_rows / 2);
-        } else if is_fetch {
-            self.page_rows = self.page_rows.saturating_mul(2).min(context.limits.catalog_page_rows);
-        }
+        let (prefix, is_fetch) = (work.get_prefix(), matches!(work, Work::Fetch { .. }));
+        let has_quorum = quorum_at.is_some();
+        self.window.record_step(reservation, quorum_at.unwrap_or(context.get_now()));
+        self.late_peers.retain(|peer| !answers.contains_key(peer));
         let outcome = match work {
             // Without a source, every peer sends its rows. So another one is tried first.
-            Work::Fetch(page, _) if awaited.is_empty() => {
+            Work::Fetch { page, .. } if awaited.is_empty() => {
                 let mut known = group_reports(Vec::new(), answers);
                 known.iter_mut().for_each(|report| report.node_ids.clear());
                 self.backlog.push(Work::Vote(page, known));
@@ -205,15 +238,28 @@ impl Pass {
             }
             _ => {
                 // The rows can have outgrown the page, so its size is determined again.
-                self.backlog.retain(|work| !prefix.contains_prefix(work.get_prefix()));
-                self.backlog.push(Work::Summarize(prefix));
-                self.failure_count += 1;
-                self.late_peers.extend(awaited.into_iter().filter(|_| is_fetch));
+                self.restart_prefix(context, prefix);
+                self.failure_count = self.failure_count.max(failure_count + 1);
+                self.failed_sources.extend(awaited.into_iter().filter(|_| is_fetch));
+                // No majority is faulty, so this node's own link was the cause.
+                if voters.has_majority(|node_id| self.failed_sources.contains(node_id)) {
+                    self.failed_sources.clear();
+                }
                 return Some(StepOutcome::Failed);
             }
         };
         self.late_peers.extend(awaited);
         Some(outcome)
+    }
+
+    /// Replaces all planned and open steps within `prefix` by its summary.
+    fn restart_prefix(&mut self, context: &mut Context, prefix: Prefix) {
+        let is_within = |work: &Work| prefix.contains_prefix(work.get_prefix());
+        self.backlog.retain(|work| !is_within(work));
+        for (_, step) in self.steps.extract_if(.., |_, step| is_within(&step.work)) {
+            context.cancel_timer(step.timer);
+        }
+        self.backlog.push(Work::Summarize(prefix));
     }
 
     /// Adds the steps for the children of `parent` that differ, and returns the others.
@@ -225,8 +271,8 @@ impl Pass {
         answers: &BTreeMap<NodeId, CatalogAnswer>,
     ) -> Page {
         let mut finished = Page { parent, child_mask: 0 };
-        let (mut pages, mut page_row_count) = (Vec::new(), 0_u64);
-        let page_rows = self.page_rows.min(context.limits.catalog_page_rows) as u64;
+        let mut pages = Vec::new();
+        let page_rows = self.window.get_size().min(context.limits.catalog_page_rows) as u64;
         let decide_step = |index: usize, is_dense| {
             let get_summary = |(node_id, answer): (&NodeId, &CatalogAnswer)| match answer {
                 CatalogAnswer::Summaries(summaries) => Some((*node_id, summaries[index])),
@@ -247,16 +293,19 @@ impl Pass {
                 ChildStep::Split if child.has_children() => {
                     self.backlog.push(Work::Summarize(child))
                 }
-                ChildStep::Split => self.backlog.push(Work::Fetch(page, Vec::new())),
+                ChildStep::Split => {
+                    self.backlog.push(Work::Fetch { page, row_count: 0, sources: Vec::new() })
+                }
                 ChildStep::Compare { row_count, max_row_count, sources } => {
-                    page_row_count += row_count;
                     match pages.last_mut() {
-                        Some(Work::Fetch(last, _)) if page_row_count <= max_row_count => {
-                            last.child_mask |= page.child_mask
+                        Some(Work::Fetch { page: last, row_count: last_count, .. })
+                            if *last_count as u64 + row_count <= max_row_count =>
+                        {
+                            last.child_mask |= page.child_mask;
+                            *last_count += row_count as usize;
                         }
                         _ => {
-                            page_row_count = row_count;
-                            pages.push(Work::Fetch(page, sources));
+                            pages.push(Work::Fetch { page, row_count: row_count as usize, sources })
                         }
                     }
                 }

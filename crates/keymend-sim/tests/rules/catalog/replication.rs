@@ -26,6 +26,17 @@ fn invent_row(cluster: &mut Cluster) -> Row {
     Row { key_id, rank: (layout, u64::MAX), namespace: "default".parse().unwrap() }
 }
 
+/// Returns rows of an unknown layout, for which nobody is responsible, in random order.
+fn invent_unassigned_rows(cluster: &mut Cluster, row_count: u32) -> Vec<Row> {
+    let mut template = invent_row(cluster);
+    template.rank.0.digest.0[0] ^= 1;
+    let create_row = |index: u32| {
+        let seed = Seed(keymend_protocol::encoding::hash_parts("seed", &[&index.to_be_bytes()]));
+        Row { key_id: KeyId::new(seed, [7; 24]), ..template }
+    };
+    (0..row_count).map(create_row).collect()
+}
+
 /// Restarts `node_id` with `rows` in its catalog, which it then reports like any other.
 fn plant_rows(cluster: &mut Cluster, node_id: NodeId, rows: &[Row]) {
     let mut disk = cluster.snapshot_disk(node_id);
@@ -402,16 +413,10 @@ fn false_counts_delay_no_later_row() {
 fn round_is_fast_if_every_catalog_lacks_many_scattered_rows() {
     const ROW_COUNT: u32 = 10_000;
     let mut cluster = Cluster::with_node_count(12);
-    // Nobody is responsible for the rows of an unknown layout.
-    let mut template = invent_row(&mut cluster);
-    template.rank.0.digest.0[0] ^= 1;
-    let create_row = |index: u32| {
-        let seed = Seed(keymend_protocol::encoding::hash_parts("seed", &[&index.to_be_bytes()]));
-        Row { key_id: KeyId::new(seed, [7; 24]), ..template }
-    };
+    let all_rows = invent_unassigned_rows(&mut cluster, ROW_COUNT);
     for node_id in cluster.list_nodes() {
         // A tenth of the rows has reached only the holders.
-        let rows = (0..ROW_COUNT).map(create_row).enumerate().filter(|(index, row)| {
+        let rows = all_rows.iter().copied().enumerate().filter(|(index, row)| {
             index % 10 != 0 || cluster.get_holders(row.key_id).contains(&node_id)
         });
         let rows = Vec::from_iter(rows.map(|(_, row)| row));
@@ -424,6 +429,70 @@ fn round_is_fast_if_every_catalog_lacks_many_scattered_rows() {
     let duration = cluster.get_time() - start;
     assert!(duration < SECOND, "the rounds took {duration:?}");
     assert_eq!(count_rows(&cluster), [ROW_COUNT as usize; 12]);
+}
+
+/// Starts 9 nodes whose zones are 30 ms apart. A copy of their rows has about 1,000 pages.
+fn start_with_many_pages() -> (Cluster, Vec<Row>) {
+    let limits = Limits { catalog_page_rows: 32, ..Limits::default() };
+    let mut cluster =
+        Cluster::start(ClusterOptions { node_count: 9, limits, ..Default::default() });
+    let (rows, node_ids) = (invent_unassigned_rows(&mut cluster, 25_000), cluster.list_nodes());
+    node_ids.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    for node_id in &node_ids {
+        plant_rows(&mut cluster, *node_id, &rows);
+        for peer in node_ids.iter().filter(|peer| peer.0 % 3 != node_id.0 % 3) {
+            cluster.set_link_delay(*node_id, *peer, SECOND * 15 / 1000);
+        }
+    }
+    cluster.run_for(SPREAD_TIME);
+    (cluster, rows)
+}
+
+/// With one open step, the copy takes over a minute.
+#[test]
+fn round_between_distant_zones_has_concurrent_steps_and_ends_with_every_row() {
+    let (mut cluster, rows) = start_with_many_pages();
+    for (missing_count, timeout) in [(rows.len(), 5 * SECOND), (250, 2 * SECOND)] {
+        let mut disk = cluster.snapshot_disk(NodeId(1));
+        disk.catalog.clear();
+        CatalogTable(&mut disk.catalog).raise_rows(rows[missing_count..].iter().copied());
+        cluster.restore_disk(NodeId(1), &disk);
+        let start = cluster.get_time();
+        cluster.wait_until("the round has finished", |cluster| is_checked(cluster, NodeId(1)));
+        let duration = cluster.get_time() - start;
+        assert!(duration < timeout, "the round took {duration:?} for {missing_count} rows");
+        assert_eq!(count_rows(&cluster), [rows.len(); 9]);
+    }
+}
+
+/// Each peer is late now and then, and two cuts fail all open steps. Without a source for its fetch,
+/// a page would arrive from every peer.
+#[test]
+fn long_copy_keeps_its_sources_after_delays_and_cuts() {
+    let (mut cluster, rows) = start_with_many_pages();
+    let (received_count, mut answer_count) = (Rc::new(Cell::new(0)), 0);
+    let row_count = received_count.clone();
+    cluster.set_frame_hook(move |_, recipient, frame| {
+        let Message::Catalog(CatalogMessage::Response(_, answer)) = &frame.message else {
+            return Verdict::Deliver;
+        };
+        if let (NodeId(1), CatalogAnswer::Rows(rows)) = (recipient, answer) {
+            row_count.set(row_count.get() + rows.len());
+        }
+        answer_count += 1;
+        if answer_count % 101 == 0 { Verdict::Delay(SECOND / 5) } else { Verdict::Deliver }
+    });
+    cluster.replace_node(NodeId(1));
+    for _ in 0..2 {
+        cluster.run_for(SECOND);
+        assert!(!is_checked(&cluster, NodeId(1)));
+        cluster.partition_nodes(&[NodeId(1)]);
+        cluster.run_for(3 * SECOND / 2);
+        cluster.heal_partitions();
+    }
+    cluster.wait_until("the round has finished", |cluster| is_checked(cluster, NodeId(1)));
+    assert_eq!(count_rows(&cluster), [rows.len(); 9]);
+    assert!(received_count.get() < 3 * rows.len() / 2, "{} rows arrived", received_count.get());
 }
 
 /// The key changes cells and is refreshed there. Of its former cell, 2 nodes have the row of the
