@@ -14,12 +14,32 @@ import store_checks
 from declared_faults import read_fault_events
 from history import Finding, History, read_history
 
-CHECKS: dict[str, Callable[[History], Iterator[Finding]]] = {
+Check = Callable[[History], Iterator[Finding]]
+CHECKS: dict[str, Check] = {
     name: function
     for module in (request_checks, status_checks, node_checks, store_checks, service_checks)
     for name, function in vars(module).items()
     if name.startswith("check_")
 }
+
+
+def run_checks(history: History, checks: dict[str, Check], allowed_empty_names: list[str]) -> bool:
+    """Print the outcomes and the findings, and return whether every check has passed."""
+    operations = history.get_operations("sign", *request_checks.KEY_OPERATIONS)
+    counts = Counter(f"{o.event['kind']} {o.error_code or 'succeeded'}" for o in operations)
+    for outcome, count in sorted(counts.items()):
+        print(f"{outcome}: {count} items")
+    has_failed = False
+    for name, check in checks.items():
+        findings = list(check(history))
+        violations = [finding.subject for finding in findings if not finding.is_valid]
+        print(f"{name}: {len(findings)} observations, {len(violations)} violations")
+        for subject in violations[:3]:
+            print(f"  {subject}"[:1500])
+        if is_empty := not findings and name not in allowed_empty_names:
+            print("  expected at least 1 observation; see --allow-empty")
+        has_failed |= bool(violations) or is_empty
+    return not has_failed
 
 
 def main() -> None:
@@ -47,21 +67,7 @@ def main() -> None:
             arguments.faults, arguments.max_recovery_s, history.get_events("ready")
         )
         history.events.sort(key=lambda event: event["end"])
-    operations = history.get_operations("sign", *request_checks.KEY_OPERATIONS)
-    counts = Counter(f"{o.event['kind']} {o.error_code or 'succeeded'}" for o in operations)
-    for outcome, count in sorted(counts.items()):
-        print(f"{outcome}: {count} items")
-    has_failed = False
-    for name, check in CHECKS.items():
-        findings = list(check(history))
-        violations = [finding.subject for finding in findings if not finding.is_valid]
-        print(f"{name}: {len(findings)} observations, {len(violations)} violations")
-        for subject in violations[:3]:
-            print(f"  {subject}"[:1500])
-        if is_empty := not findings and name not in arguments.allow_empty:
-            print("  expected at least 1 observation; see --allow-empty")
-        has_failed |= bool(violations) or is_empty
-    sys.exit(has_failed)
+    sys.exit(not run_checks(history, CHECKS, arguments.allow_empty))
 
 
 if __name__ == "__main__":

@@ -119,8 +119,16 @@ class Cluster(Endpoints):
         with (directory / "log").open("ab") as log:
             # SIGXFSZ stays ignored, so that a write beyond RLIMIT_FSIZE returns an error.
             self.processes[node_id] = subprocess.Popen(
-                command, cwd=directory, env={}, stdout=log, stderr=log, restore_signals=False
+                command,
+                cwd=directory,
+                env=self.build_environment(node_id),
+                stdout=log,
+                stderr=log,
+                restore_signals=False,
             )
+
+    def build_environment(self, node_id: int) -> dict[str, str]:
+        return {}
 
     def record_exit(self, name: str, exit_code: int, expected_code: int) -> None:
         self.history.write_event("exit", name=name, code=exit_code, expected_code=expected_code)

@@ -9,6 +9,16 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.asymmetric.utils import decode_dss_signature
 from encoding import decode_field, parse_derivation_path
 from history import Json
+from nacl.bindings import crypto_core_ed25519_add, crypto_scalarmult_ed25519_base_noclamp
+
+
+def derive_ed25519_child(point: bytes, chain_code: bytes, index: int) -> tuple[bytes, bytes]:
+    """Return the BIP32-Ed25519 child and its chain code, as docs/internals/cryptography.md says."""
+    data = point + index.to_bytes(4, "little")
+    scalar = 8 * int.from_bytes(hmac.digest(chain_code, b"\2" + data, "sha512")[:28], "little")
+    offset = crypto_scalarmult_ed25519_base_noclamp(scalar.to_bytes(32, "little"))
+    child_chain_code = hmac.digest(chain_code, b"\3" + data, "sha512")[32:]
+    return crypto_core_ed25519_add(point, offset), child_chain_code
 
 
 def derive_public_key(descriptor: Json, item: Json) -> bytes:
@@ -16,6 +26,9 @@ def derive_public_key(descriptor: Json, item: Json) -> bytes:
     point = decode_field(descriptor, "group_public_key")
     chain_code = decode_field(descriptor, "chain_code")
     for index in parse_derivation_path(item):
+        if descriptor["scheme"] == "ed25519":
+            point, chain_code = derive_ed25519_child(point, chain_code, index)
+            continue
         digest = hmac.digest(chain_code, point + index.to_bytes(4), "sha512")
         point, chain_code = PublicKey(point).add(digest[:32]).format(), digest[32:]
     if "tweak" in item:
