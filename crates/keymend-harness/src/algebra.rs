@@ -48,6 +48,8 @@ pub trait Algebra: Sync {
     fn derive_public_key(&self, secret: &ScalarBytes) -> PointBytes;
     /// Returns the public key of each share, unless a commitment is not a point.
     fn derive_public_shares(&self, commitments: &Commitments) -> Option<[PointBytes; 5]>;
+    /// Returns the sum of two scalars.
+    fn add_scalars(&self, first: &ScalarBytes, second: &ScalarBytes) -> ScalarBytes;
     /// Returns `value` first, then its negation, and both times each Lagrange coefficient of `index`.
     fn list_multiples(&self, index: u8, value: &ScalarBytes) -> Vec<ScalarBytes>;
 }
@@ -133,6 +135,10 @@ impl<F: Field> Algebra for Tables<F> {
             difference = difference + quadratic + quadratic;
             F::encode_point(value)
         }))
+    }
+
+    fn add_scalars(&self, first: &ScalarBytes, second: &ScalarBytes) -> ScalarBytes {
+        (F::decode_scalar(first) + F::decode_scalar(second)).encode_scalar()
     }
 
     fn list_multiples(&self, index: u8, value: &ScalarBytes) -> Vec<ScalarBytes> {

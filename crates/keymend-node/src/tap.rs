@@ -1,6 +1,6 @@
 //! Copies plaintext to files, for the leak scan. Exists only with the feature `plaintext-tap`.
 //!
-//! If `KEYMEND_TAP_DIRECTORY` names a directory, the process appends to five files in it, named
+//! If `KEYMEND_TAP_DIRECTORY` names a directory, the process appends to six files in it, named
 //! `node-ID-PID.EXTENSION`. Each record is a 32-bit little-endian length and that many bytes.
 
 use std::fs::File;
@@ -31,6 +31,8 @@ struct Tap {
     shares: File,
     /// Extension `voles`: each secret of every VOLE half that a job has computed.
     voles: File,
+    /// Extension `seeds`: a part of the seeds of the setup of every received VOLE.
+    seeds: File,
 }
 
 /// Starts recording, if the environment requests it.
@@ -44,8 +46,8 @@ pub(crate) fn open_tap(node_id: NodeId) -> Result<(), NodeError> {
     };
     let (links, frames) = (open_file("links")?, open_file("frames")?);
     let (responses, shares) = (open_file("http")?, open_file("shares")?);
-    let voles = open_file("voles")?;
-    TAP.get_or_init(|| Tap { links, frames, responses, shares, voles });
+    let (voles, seeds) = (open_file("voles")?, open_file("seeds")?);
+    TAP.get_or_init(|| Tap { links, frames, responses, shares, voles, seeds });
     tracing::warn!(?directory, "the plaintext tap writes shares to disk; use it only in tests");
     Ok(())
 }
@@ -71,6 +73,9 @@ pub(crate) fn record_stored_value(key: &RecordKey, value: &[u8]) {
 pub(crate) fn record_vole_secrets(completion: &Completion) {
     for secret in completion.expose_vole_secrets() {
         append_record(|tap| &tap.voles, &[], secret.expose_bytes());
+    }
+    for seed in completion.expose_setup_seeds() {
+        append_record(|tap| &tap.seeds, &[], seed.expose_bytes());
     }
 }
 

@@ -25,7 +25,7 @@ pub(super) type Seed = [u8; 16];
 type FieldElement = [u8; 16];
 
 /// The long-term state of the extension receiver: both seeds of every base OT.
-pub(super) struct ReceiverSeeds([SecretBuffer<Seeds>; 2]);
+pub(super) struct ReceiverSeeds(pub [SecretBuffer<Seeds>; 2]);
 
 impl ReceiverSeeds {
     /// Collects the seeds `get_seed(index, choice)`.

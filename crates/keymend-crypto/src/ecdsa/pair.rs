@@ -19,8 +19,9 @@ use super::{
     error::Rejection,
     extension::{ReceiverOutput, ReceiverSeeds, SenderOutput, SenderSeeds},
     hash::{Digest, hash_to_scalar},
-    kernel::SecretBuffer,
+    kernel::{SecretBuffer, Word},
 };
+use crate::SecretScalar;
 
 /// The OT seeds for both directions and the zero-sharing seed of one pair of nodes.
 ///
@@ -96,6 +97,18 @@ impl PairSetup {
     pub fn destroy(&self) {
         self.is_destroyed.store(true, Ordering::SeqCst);
         *self.secrets.lock().unwrap_or_else(PoisonError::into_inner) = None;
+    }
+
+    /// Returns copies of the zero-sharing seed and of the first 32 bytes of the receiver's OT seeds,
+    /// as they are in memory, for the leak checks.
+    pub fn expose_seeds(&self) -> Vec<SecretScalar> {
+        let Some(secrets) = self.find_secrets() else { return Vec::new() };
+        let words: &[Word] = match &secrets.seeds {
+            ExtensionSeeds::Binary(_, seeds) => &seeds.0[0][0],
+            ExtensionSeeds::Base16(_, leaves) => &leaves.seeds[0],
+        };
+        let seeds = words.as_flattened().first_chunk().into_iter().chain([&**secrets.zero_seed]);
+        seeds.map(SecretScalar::copy_from).collect()
     }
 
     /// Starts an extension as the receiver. Returns `None` if the setup is destroyed.

@@ -33,6 +33,8 @@ use tokio::task::block_in_place;
 
 pub use affinity::list_available_cores;
 pub use context::RunContext;
+pub use disk::replace_directory;
+pub use transfer::{APPROVAL, execute_keymend};
 
 use self::affinity::CoreAssignment;
 use self::degradation::Degradations;
@@ -102,8 +104,10 @@ pub async fn run_scenario(
         .tempdir_in(&output_directory)?;
     let log_directory = output_directory.join("logs");
     remove_old_logs(&log_directory)?;
-    let scan =
-        options.scan.then(|| Scan::new(work_directory.path(), &log_directory)).transpose()?;
+    let scan = options
+        .scan
+        .then(|| Scan::new(&binary, work_directory.path(), &log_directory))
+        .transpose()?;
     let hook_directory = work_directory.path().join("durable");
     fs::create_dir(&hook_directory)?;
     let slow_disks = SlowDisks::new(&hook_directory, scenario.find_targets(Action::SlowDisk))?;

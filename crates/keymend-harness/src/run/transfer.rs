@@ -15,7 +15,16 @@ use keymend_testbed::LocalCluster;
 use crate::history::Key;
 use crate::load::get_namespace;
 
-const APPROVAL: &str = "--operator-key operator-1.key --operator-key operator-2.key";
+pub const APPROVAL: &str = "--operator-key operator-1.key --operator-key operator-2.key";
+
+/// Runs `binary`, an absolute path, in `directory`, and returns its standard output.
+pub fn execute_keymend(binary: &Path, directory: &Path, arguments: &str) -> Result<String> {
+    let mut command = Command::new(binary);
+    let output =
+        command.args(arguments.split_whitespace()).current_dir(directory).env_clear().output()?;
+    ensure!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
 
 /// Imports `key_count` ECDSA keys into `cluster`, then exports and verifies all keys. Every file goes
 /// into `directory`, which is the cluster's.
@@ -26,20 +35,7 @@ pub fn import_and_export_keys(
     key_count: usize,
 ) -> Result<()> {
     let binary = std::path::absolute(binary)?;
-    let run_command = |arguments: &str| {
-        let mut command = Command::new(&binary);
-        let output = command
-            .args(arguments.split_whitespace())
-            .current_dir(directory)
-            .env_clear()
-            .output()?;
-        ensure!(
-            output.status.success(),
-            "{arguments}: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        Ok(String::from_utf8(output.stdout)?)
-    };
+    let run_command = |arguments: &str| execute_keymend(&binary, directory, arguments);
     let generate_keys = |command: &str, role: &str, count: usize| -> Result<String> {
         let generate_key = |number| run_command(&format!("{command} keygen {role}-{number}.key"));
         (1..=count).map(|number| Ok(format!("--{role} {} ", generate_key(number)?))).collect()

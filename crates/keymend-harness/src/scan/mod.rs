@@ -1,5 +1,7 @@
 //! The leak scan: collects everything that the nodes store, log, send and hold in memory.
 
+mod children;
+mod maintenance;
 mod patterns;
 mod search;
 mod secrets;
@@ -26,10 +28,10 @@ pub use tap_build::build_tap_binary;
 
 use self::secrets::{Canaries, LinkSecretKind, Secret, WrittenShares};
 use self::sources::{Owner, Source, SourceKind, decompress_file, dump_memory, unseal_directory};
-use self::tap::{LinkSecrets, read_vole_secrets, read_written_shares};
+use self::tap::{LinkSecrets, read_setup_seeds, read_vole_secrets, read_written_shares};
 use crate::check::{Rule, RunRecord, Violations};
 use crate::events::EventKind;
-use crate::history::Outcome;
+use crate::history::{Key, Outcome};
 use crate::load::{build_sign_arguments, get_namespace};
 use crate::run::RunContext;
 
@@ -39,8 +41,11 @@ const MAX_IMAGE_COUNT: usize = 16;
 
 /// The evidence of one run.
 pub struct Scan {
+    binary: PathBuf,
     work_directory: PathBuf,
     log_directory: PathBuf,
+    /// The keys whose child has signed.
+    derived_keys: Mutex<Vec<Key>>,
     memory_images: Mutex<Vec<Source>>,
     canaries: Mutex<Canaries>,
     canary_sealing_key: SealingKey,
@@ -48,11 +53,13 @@ pub struct Scan {
 
 impl Scan {
     /// Creates the directories for the evidence in `work_directory`.
-    pub fn new(work_directory: &Path, log_directory: &Path) -> Result<Self> {
+    pub fn new(binary: &Path, work_directory: &Path, log_directory: &Path) -> Result<Self> {
         for name in ["tap", "links", "memory", "decompressed", "unsealed"] {
             fs::create_dir(work_directory.join(name))?;
         }
         Ok(Self {
+            binary: std::path::absolute(binary)?,
+            derived_keys: Mutex::default(),
             work_directory: work_directory.to_owned(),
             log_directory: log_directory.to_owned(),
             memory_images: Mutex::default(),
@@ -163,6 +170,9 @@ impl Scan {
                 break;
             }
         }
+        if run.scenario.keys.scan_maintenance {
+            self.run_maintenance(context, run).await?;
+        }
         for node in nodes.into_iter().take(MAX_IMAGE_COUNT) {
             self.take_memory_image(context, node).await?;
         }
@@ -206,12 +216,16 @@ impl Scan {
         violations: &mut Violations,
     ) -> Result<ScanSummary> {
         let mut sources = std::mem::take(&mut *self.memory_images.lock());
+        if run.scenario.keys.scan_maintenance {
+            sources.push(self.reseal_copy(context)?);
+        }
         let (mut written, mut link_secrets) = (WrittenShares::default(), LinkSecrets::default());
         let (state, mut vole_secrets) = (context.cluster.get_cluster_state(), Vec::new());
         for path in list_files(&self.work_directory.join("tap"))? {
             match path.extension().and_then(OsStr::to_str) {
                 Some("shares") => read_written_shares(&path, &mut written)?,
                 Some("voles") => vole_secrets.extend(read_vole_secrets(&path)?),
+                Some("seeds") => vole_secrets.extend(read_setup_seeds(&path)?),
                 Some("http") => {
                     sources.push(Source { kind: SourceKind::ApiResponses, path, owner: None })
                 }
@@ -249,15 +263,20 @@ impl Scan {
             if link_secrets.has_kind(*kind) {
                 link_secrets.add_canary(*kind, value)?;
             } else {
-                canaries.source_kinds.remove(value);
+                canaries.targets.remove(value);
             }
         }
-        let secrets: Vec<Secret> = (written.list_secrets().into_iter())
+        let stored_secrets = written.list_secrets();
+        let derived_secrets = children::derive_secrets(&self.derived_keys.lock(), &stored_secrets)?;
+        let derived_secret_count = derived_secrets.len();
+        let secrets: Vec<Secret> = (stored_secrets.into_iter())
+            .chain(derived_secrets)
             .chain(link_secrets.list_secrets())
             .chain(vole_secrets)
             .chain(canaries.shares)
             .collect();
-        search::search_sources(&secrets, &canaries.source_kinds, &sources, violations)
+        let summary = search::search_sources(&secrets, &canaries.targets, &sources, violations)?;
+        Ok(ScanSummary { derived_secret_count, ..summary })
     }
 
     fn decompress_files(&self, sources: &[Source]) -> Result<Vec<Source>> {

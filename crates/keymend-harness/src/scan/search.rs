@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::secrets::{Identity, Secret, build_patterns};
-use super::sources::{Source, SourceKind};
+use super::sources::{CanaryTarget, Source};
 use crate::algebra::ScalarBytes;
 use crate::check::{Rule, Violations};
 
@@ -29,16 +29,20 @@ pub struct ScanSummary {
     pub own_seed_count: usize,
     /// Secrets of VOLE halves found in the memory of their own node.
     pub own_vole_secret_count: usize,
+    /// Seeds of ECDSA setups found in the memory of nodes.
+    pub own_setup_seed_count: usize,
+    /// The child keys and their shares, which `secret_count` includes.
+    pub derived_secret_count: usize,
     pub planted_count: usize,
     pub planted_found_count: usize,
 }
 
 /// Searches `sources` for `secrets`, and reports leaks and canaries that were not found.
 ///
-/// `canary_kinds` has the kind of source in which each canary among `secrets` was planted.
+/// `canary_targets` has the sources in which each canary among `secrets` was planted.
 pub fn search_sources(
     secrets: &[Secret],
-    canary_kinds: &HashMap<ScalarBytes, SourceKind>,
+    canary_targets: &HashMap<ScalarBytes, CanaryTarget>,
     sources: &[Source],
     violations: &mut Violations,
 ) -> Result<ScanSummary> {
@@ -68,14 +72,17 @@ pub fn search_sources(
     for ((index, secret), (offset, form)) in matches {
         let source = &sources[index];
         let Secret { identity, value, .. } = &secrets[secret];
-        match (identity.is_allowed_in(source), canary_kinds.get(value)) {
+        match (identity.is_allowed_in(source), canary_targets.get(value)) {
             (true, _) => match identity {
                 Identity::Key(_) | Identity::Share { .. } => summary.own_share_count += 1,
                 Identity::LinkSecret { .. } => summary.own_link_secret_count += 1,
                 Identity::TripleSeed(_) => summary.own_seed_count += 1,
                 Identity::VoleSecret(_) => summary.own_vole_secret_count += 1,
+                Identity::SetupSeed(_) => summary.own_setup_seed_count += 1,
             },
-            (false, Some(kind)) => found_canaries.extend((*kind == source.kind).then_some(value)),
+            (false, Some(target)) => {
+                found_canaries.extend(target.includes_source(source).then_some(value))
+            }
             (false, None) => {
                 summary.leak_count += 1;
                 let path = source.path.display();
@@ -89,15 +96,15 @@ pub fn search_sources(
             }
         }
     }
-    for (_, kind) in canary_kinds.iter().filter(|(value, _)| !found_canaries.contains(value)) {
+    for (_, target) in canary_targets.iter().filter(|(value, _)| !found_canaries.contains(value)) {
         violations.add_violation(
             Rule::ScanIncomplete,
-            format_args!("a secret planted in {kind:?} was not found"),
+            format_args!("a secret planted in {target:?} was not found"),
         );
     }
     Ok(ScanSummary {
-        secret_count: secrets.len().saturating_sub(canary_kinds.len()),
-        planted_count: canary_kinds.len(),
+        secret_count: secrets.len().saturating_sub(canary_targets.len()),
+        planted_count: canary_targets.len(),
         planted_found_count: found_canaries.len(),
         ..summary
     })
@@ -125,11 +132,11 @@ mod tests {
     use super::*;
     use crate::algebra::get_algebra;
     use crate::scan::secrets::{Canaries, LinkSecretKind};
-    use crate::scan::sources::Owner;
+    use crate::scan::sources::{Owner, SourceKind};
 
     fn list_rules(
         secrets: &[Secret],
-        canary_kinds: &HashMap<ScalarBytes, SourceKind>,
+        canary_targets: &HashMap<ScalarBytes, CanaryTarget>,
         (kind, owner): (SourceKind, Option<Owner>),
         content: &[u8],
     ) -> Vec<Rule> {
@@ -137,7 +144,7 @@ mod tests {
         std::fs::write(&file, content).unwrap();
         let mut violations = Violations::default();
         let sources = [Source { kind, path: file.path().into(), owner }];
-        search_sources(secrets, canary_kinds, &sources, &mut violations).unwrap();
+        search_sources(secrets, canary_targets, &sources, &mut violations).unwrap();
         violations.count_by_rule().into_keys().collect()
     }
 
@@ -203,17 +210,38 @@ mod tests {
     }
 
     #[test]
+    fn allows_a_setup_seed_only_in_the_memory_of_nodes() {
+        let identity = Identity::SetupSeed(NodeId(7));
+        let secret = Secret { identity, curve: None, index: 0, value: [0xf7; 32] };
+        assert_eq!(list_allowed_sources(secret, &[0xf7; 32]), [0, 1, 5]);
+    }
+
+    #[test]
     fn fails_unless_every_canary_is_found_in_its_kind_of_source() {
         let mut canaries = Canaries::default();
         let planted = canaries.generate_canaries(SourceKind::Log);
         let search_lines = |canaries: &Canaries, kind, lines: &[Vec<u8>]| {
-            list_rules(&canaries.shares, &canaries.source_kinds, (kind, None), &lines.join(&b'\n'))
+            list_rules(&canaries.shares, &canaries.targets, (kind, None), &lines.join(&b'\n'))
         };
         // No frame has made secrets of the planted contribution and sub-share.
         assert_eq!(search_lines(&canaries, SourceKind::Log, &planted), [Rule::ScanIncomplete]);
-        canaries.link_values.iter().for_each(|(_, value)| _ = canaries.source_kinds.remove(value));
+        canaries.link_values.iter().for_each(|(_, value)| _ = canaries.targets.remove(value));
         assert_eq!(search_lines(&canaries, SourceKind::Log, &planted), []);
         assert_eq!(search_lines(&canaries, SourceKind::Log, &planted[1..]), [Rule::ScanIncomplete]);
         assert_eq!(search_lines(&canaries, SourceKind::File, &planted), [Rule::ScanIncomplete]);
+    }
+
+    #[test]
+    fn fails_unless_a_canary_is_found_in_the_file_of_its_target() {
+        // The name of the searched file starts with `.tmp`.
+        for (file_name_prefix, expected) in
+            [(".tmp", vec![]), (".ring", vec![Rule::ScanIncomplete])]
+        {
+            let (mut canaries, kind) = (Canaries::default(), SourceKind::File);
+            let letters = canaries.generate_letters(CanaryTarget { kind, file_name_prefix });
+            let rules =
+                list_rules(&canaries.shares, &canaries.targets, (kind, None), letters.as_bytes());
+            assert_eq!(rules, expected);
+        }
     }
 }

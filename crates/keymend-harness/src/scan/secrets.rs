@@ -12,7 +12,7 @@ use keymend_protocol::{KeyId, NodeId};
 use rayon::prelude::*;
 
 use super::patterns::{PatternSet, reverse_bytes};
-use super::sources::{Link, Owner, Source, SourceKind};
+use super::sources::{CanaryTarget, Link, Owner, Source, SourceKind};
 use crate::algebra::{ScalarBytes, get_algebra};
 use crate::image::list_shares;
 
@@ -43,6 +43,8 @@ pub enum Identity {
     TripleSeed([NodeId; 3]),
     /// A scalar of this node's half of a VOLE.
     VoleSecret(NodeId),
+    /// Seeds of an ECDSA setup of this node. The tap does not name the peer, which can have them too.
+    SetupSeed(NodeId),
 }
 
 /// The secrets that travel on one link. Three of one kind yield a share (R4).
@@ -60,7 +62,7 @@ pub struct Canaries {
     pub shares: Vec<Secret>,
     /// These become secrets only through the decoder of the tapped frames.
     pub link_values: Vec<(LinkSecretKind, ScalarBytes)>,
-    pub source_kinds: HashMap<ScalarBytes, SourceKind>,
+    pub targets: HashMap<ScalarBytes, CanaryTarget>,
 }
 
 impl Identity {
@@ -81,6 +83,7 @@ impl Identity {
             (Self::VoleSecret(owner), Some(Owner::Node(node))) => {
                 source.kind == SourceKind::Memory && owner == node
             }
+            (Self::SetupSeed(_), _) => source.kind == SourceKind::Memory,
             _ => false,
         }
     }
@@ -181,9 +184,7 @@ impl Canaries {
             } else {
                 reverse_bytes(multiple)
             }));
-            let identity = Identity::Share { key_id: KeyId([0; 40]), number: 0, holder: NodeId(0) };
-            self.shares.push(Secret { identity, curve: Some(curve), index, value: multiples[0] });
-            self.source_kinds.insert(multiples[0], kind);
+            self.add_share(curve, index, multiples[0], kind.into());
         }
         for (secret_kind, encode) in [
             LinkSecretKind::Contribution,
@@ -196,9 +197,22 @@ impl Canaries {
             let value = get_algebra(Curve::Secp256k1).list_multiples(0, &rand::random())[0];
             planted.push(encode(value));
             self.link_values.push((secret_kind, value));
-            self.source_kinds.insert(value, kind);
+            self.targets.insert(value, kind.into());
         }
         planted
+    }
+
+    /// Adds a canary for `target`, and returns its bytes: 32 letters, which are valid as a namespace.
+    pub fn generate_letters(&mut self, target: CanaryTarget) -> String {
+        let value = [(); 32].map(|()| rand::random_range(b'a'..=b'z'));
+        self.add_share(Curve::Secp256k1, 1, value, target);
+        value.map(char::from).iter().collect()
+    }
+
+    fn add_share(&mut self, curve: Curve, index: u8, value: ScalarBytes, target: CanaryTarget) {
+        let identity = Identity::Share { key_id: KeyId([0; 40]), number: 0, holder: NodeId(0) };
+        self.shares.push(Secret { identity, curve: Some(curve), index, value });
+        self.targets.insert(value, target);
     }
 }
 
@@ -208,6 +222,7 @@ impl fmt::Display for Identity {
             Self::Key(key_id) => write!(formatter, "the full key {key_id}"),
             Self::TripleSeed(members) => write!(formatter, "the seed of the triple {members:?}"),
             Self::VoleSecret(owner) => write!(formatter, "a VOLE secret of node {owner}"),
+            Self::SetupSeed(owner) => write!(formatter, "a seed of a setup of node {owner}"),
             Self::Share { key_id, number, holder } => {
                 write!(formatter, "the share of node {holder} in version {number} of key {key_id}")
             }

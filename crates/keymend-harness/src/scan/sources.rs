@@ -34,6 +34,27 @@ pub enum SourceKind {
     ClientMemory,
 }
 
+/// Where a canary was planted.
+#[derive(Clone, Copy, Debug)]
+pub struct CanaryTarget {
+    pub kind: SourceKind,
+    /// Empty if the canary may be in any source of `kind`.
+    pub file_name_prefix: &'static str,
+}
+
+impl From<SourceKind> for CanaryTarget {
+    fn from(kind: SourceKind) -> Self {
+        Self { kind, file_name_prefix: "" }
+    }
+}
+
+impl CanaryTarget {
+    pub fn includes_source(self, source: &Source) -> bool {
+        let file_name = source.path.file_name().unwrap_or_default().to_string_lossy();
+        self.kind == source.kind && file_name.starts_with(self.file_name_prefix)
+    }
+}
+
 /// The two ends of a link, in ascending order.
 pub type Link = [NodeId; 2];
 

@@ -1,7 +1,7 @@
 //! Reads the files of the nodes' plaintext tap. `keymend-node/src/tap.rs` defines their format.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -159,6 +159,15 @@ pub fn read_vole_secrets(path: &Path) -> Result<Vec<Secret>> {
     let (identity, curve) = (Identity::VoleSecret(parse_node_id(path)?), Some(Curve::Secp256k1));
     list_records(&fs::read(path)?)
         .map(|record| Ok(Secret { identity, curve, index: 0, value: record.try_into()? }))
+        .collect()
+}
+
+/// Returns the distinct secrets in the tap file `path` of setup seeds.
+pub fn read_setup_seeds(path: &Path) -> Result<Vec<Secret>> {
+    let (identity, bytes) = (Identity::SetupSeed(parse_node_id(path)?), fs::read(path)?);
+    let records: BTreeSet<_> = list_records(&bytes).collect();
+    (records.into_iter())
+        .map(|record| Ok(Secret { identity, curve: None, index: 0, value: record.try_into()? }))
         .collect()
 }
 

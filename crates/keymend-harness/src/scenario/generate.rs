@@ -57,6 +57,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             schemes,
             hottest: None,
             imported_count: None,
+            scan_maintenance: false,
             deal_offline: false,
         },
         streams: Vec::new(),

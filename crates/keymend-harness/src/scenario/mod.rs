@@ -68,6 +68,9 @@ pub struct KeySettings {
     /// This many of the ECDSA keys are imported, and then exported to a backup.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub imported_count: Option<usize>,
+    /// Whether a scan ends with derived keys, a proposal, a key's destruction and a reseal.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub scan_maintenance: bool,
     /// Whether the harness writes the keys into the stores itself, instead of requesting creations.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub deal_offline: bool,

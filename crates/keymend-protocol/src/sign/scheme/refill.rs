@@ -76,6 +76,21 @@ impl Completion {
             _ => Vec::new(),
         }
     }
+
+    /// Like [`Self::expose_vole_secrets`], for the seeds of the setup on which the job has received VOLEs.
+    pub fn expose_setup_seeds(&self) -> Vec<SecretScalar> {
+        let JobResult::Signing(_, SigningResult::Scheme(result)) = &*self.result else {
+            return Vec::new();
+        };
+        let result = if let SchemeResult::Paced(_, inner) = result { inner } else { result };
+        match result {
+            SchemeResult::Refill(RefillResult {
+                output: Ok(RefillOutput::Checked(halves)),
+                ..
+            }) => halves.first().map_or_else(Vec::new, |half| half.get_setup().expose_seeds()),
+            _ => Vec::new(),
+        }
+    }
 }
 
 impl Schemes {
