@@ -40,8 +40,8 @@ class DegradableCluster(Cluster):
 
     def __init__(self, binary: Path, directory: Path, history: HistoryWriter) -> None:
         super().__init__(binary, directory, history)
-        self._library_path = directory / "stall_syncs.so"
-        source_path = Path(__file__).with_name("stall_syncs.c")
+        self._library_path = directory / "stall_disk.so"
+        source_path = Path(__file__).with_name("stall_disk.c")
         subprocess.run(
             ["cc", "-shared", "-fPIC", "-o", self._library_path, source_path], check=True
         )
@@ -126,7 +126,7 @@ class DegradableCluster(Cluster):
         return repeat_steps([(pause_processes, 0.01)])
 
     @contextmanager
-    def stall_syncs(self, node_ids: list[int]) -> Iterator[None]:
+    def stall_disks(self, node_ids: list[int]) -> Iterator[None]:
         paths = [self.directory / f"stall-{node_id}" for node_id in node_ids]
         for path in paths:
             path.touch()

@@ -49,6 +49,7 @@ def check_audit_queries(history: History) -> Iterator[Finding]:
     signed = {pair for pair, operation in zip(pairs, operations, strict=True) if operation.result}
     requested = set(pairs)
     for query in history.get_events("audit_query"):
+        yield Finding(query["exit_code"] == 0, query["stderr"])
         verdicts = {(client, item_hash): verdict for client, item_hash, verdict in query["rows"]}
         for pair in signed | verdicts.keys():
             is_valid = pair in requested and verdicts.get(pair) in ("verified", "hash_only")

@@ -37,7 +37,7 @@ class PartialFaultInjector:
             cluster.lose_packets,
             cluster.limit_bandwidth,
             cluster.throttle_cpu,
-            cluster.stall_syncs,
+            cluster.stall_disks,
         ]
 
     def degrade_zones(self) -> None:
@@ -127,7 +127,7 @@ class PartialFaultInjector:
         cluster = self._cluster
         with (
             cluster.record_fault("kill_all_nodes" + "_in_stall" * has_stall, cluster.node_ids),
-            cluster.stall_syncs(cluster.node_ids if has_stall else []),
+            cluster.stall_disks(cluster.node_ids if has_stall else []),
         ):
             time.sleep(4 if has_stall else 0)
             cluster.restart_nodes(cluster.node_ids)
