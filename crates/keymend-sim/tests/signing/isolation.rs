@@ -69,6 +69,22 @@ fn serves_a_second_client_of_an_overloaded_key() {
     );
 }
 
+/// Late sessions leave the node's window, and each group has only a few.
+#[test]
+fn serves_a_second_client_beside_single_requests_that_overload_many_groups() {
+    let (mut cluster, keys) = crate::overload::start_cluster_with_many_groups();
+    let (victim, mut load_keys) = (enroll_second_client(&mut cluster), keys.iter().cycle());
+    cluster.run_for(Duration::from_millis(100));
+    check_victim(
+        &mut cluster,
+        |cluster| _ = cluster.send_sign_request(NodeId(1), load_keys.next().unwrap()),
+        |cluster| {
+            let key = &keys[cluster.get_rng().random_range(0..keys.len())];
+            send_batch(cluster, NodeId(1), &victim, key, 1)[0]
+        },
+    );
+}
+
 #[test]
 fn serves_single_requests_before_batches() {
     let Fixture { mut cluster, key, coordinator, .. } =
@@ -413,23 +429,6 @@ fn newly_saturated_signers_delay_no_other_key() {
 
 mod known_issues {
     use super::*;
-
-    /// Late sessions leave the node's window, and each group has only a few. `check_victim` names the late request.
-    #[test]
-    #[should_panic(expected = "request ")]
-    fn serves_a_second_client_beside_single_requests_that_overload_many_groups() {
-        let (mut cluster, keys) = crate::overload::start_cluster_with_many_groups();
-        let (victim, mut load_keys) = (enroll_second_client(&mut cluster), keys.iter().cycle());
-        cluster.run_for(Duration::from_millis(100));
-        check_victim(
-            &mut cluster,
-            |cluster| _ = cluster.send_sign_request(NodeId(1), load_keys.next().unwrap()),
-            |cluster| {
-                let key = &keys[cluster.get_rng().random_range(0..keys.len())];
-                send_batch(cluster, NodeId(1), &victim, key, 1)[0]
-            },
-        );
-    }
 
     /// The first windows of the batches hold more work than the signers finish within a timeout.
     #[test]

@@ -42,8 +42,11 @@ impl Planner {
             return context
                 .emit_event(Event::RequestUnserved { requester, request: Box::new(request) });
         };
-        let queued = QueuedRequest { requester, request, group_id: GroupId::from(&*record) };
-        let (now, controller) = (context.get_now(), self.get_controller(queued.group_id));
+        let group_id = GroupId::from(&*record);
+        let (now, controller) = (context.get_now(), self.get_controller(group_id));
+        let is_bulk = requester.call.is_batch(&request)
+            || controller.exceeds_share(now, &request.authorization.client);
+        let queued = QueuedRequest { requester, request, group_id, is_bulk };
         if let Some(queue_id) = controller.find_wait(&queued) {
             // Only an enrolled client has a share of the queue.
             if let Err(error) = context.admit_request(&queued.request) {
@@ -160,7 +163,13 @@ impl Planner {
         let controller = self.get_controller(admitted.slot.group_id);
         controller.record_job_delay(&admitted.slot, context.get_now() - admitted.admitted_at);
         match result {
-            Ok(target) => self.start_coordination(context, admitted, target),
+            Ok(target) => {
+                let client = admitted.request.authorization.client;
+                for controller in &mut self.controllers {
+                    controller.record_client(context.get_now(), client);
+                }
+                self.start_coordination(context, admitted, target)
+            }
             Err(error) => {
                 controller.release_slot(admitted.slot);
                 context.refuse_request(admitted.requester, &admitted.request, error);

@@ -4,15 +4,18 @@
 //! *group*, the keys with the same holders, protects their signers and links. Slow, silent or unlinked
 //! signers therefore fill only the windows and queues of their own groups.
 //!
-//! Neither bounds the signers' queues for a batch over many groups: its sessions leave the node's
-//! window when they are late, and each group has only a few. So batch items first pass a third window,
-//! which measures the delay that the sessions of all groups have in common.
+//! Neither bounds the signers' queues for an overload over many groups: its sessions leave the node's
+//! window when they are late, and each group has only a few. So *bulk* requests first pass a third window,
+//! which measures the delay that the sessions of all groups have in common. They are batch items, and
+//! the single requests of a client that exceeds its share.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use keymend_crypto::identity::PublicKey;
+
 use super::Protocol;
-use super::queue::{FairQueue, QueueUsage, QueuedRequest, count_slots};
+use super::queue::{FairQueue, QueueUsage, QueuedRequest, change_count, count_slots};
 use super::window::Window;
 use crate::cluster::Holders;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
@@ -26,14 +29,20 @@ const MAX_QUEUE_WAIT: Duration = Duration::from_secs(1);
 pub(super) const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 /// The shortest delay of this many sessions is common to all groups, and not that of a slow signer.
 const COMMON_DELAY_SAMPLE_COUNT: usize = 4;
-/// The single requests beside the batches wait up to this many times as long as that shortest delay.
+/// The requests beside the bulk ones wait up to this many times as long as that shortest delay.
 const COMMON_DELAY_FACTOR: u32 = 4;
+/// A client is within its share with fewer open slots than this, besides those in transit.
+const MIN_SHARE_SLOT_COUNT: usize = 32;
+/// So is one with less than one part in this many of the longest backlog.
+const BACKLOG_SHARE_DIVISOR: usize = 4;
+/// A client is protected from the others for this long after its latest request.
+const CLIENT_ACTIVITY_DURATION: Duration = Duration::from_secs(60);
 
 /// One of the queues, each of which has a window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum QueueId {
     Node,
-    Batches,
+    Bulk,
     Group(Holders),
 }
 
@@ -41,7 +50,7 @@ impl QueueId {
     fn get_holders(self) -> Option<Holders> {
         match self {
             Self::Group(holders) => Some(holders),
-            Self::Node | Self::Batches => None,
+            Self::Node | Self::Bulk => None,
         }
     }
 }
@@ -64,12 +73,14 @@ impl From<&KeyRecord> for GroupId {
 /// The share of the windows that a request in progress has.
 pub(super) struct Slot {
     pub(super) group_id: GroupId,
+    client: PublicKey,
     count: usize,
     is_batch: bool,
+    is_bulk: bool,
     /// What [`Window::acquire_slots`] returned for the node's window and for the group's.
     used_counts: [[usize; 2]; 2],
-    /// The same for the window of batches, while the request counts in it.
-    batch_counts: Option<[usize; 2]>,
+    /// The same for the bulk window, while the request counts in it.
+    bulk_counts: Option<[usize; 2]>,
     /// Whether the request still counts in the node's window.
     pub(super) is_active: bool,
     has_fallback: bool,
@@ -105,9 +116,9 @@ pub(super) struct AdmissionController {
     protocol: Protocol,
     latency_target: Duration,
     node: AdmissionQueue,
-    batches: AdmissionQueue,
-    /// The delays of the latest sessions of batch items, newest first.
-    batch_delays: Option<[Duration; COMMON_DELAY_SAMPLE_COUNT]>,
+    bulk: AdmissionQueue,
+    /// The delays of the latest sessions of bulk requests, newest first.
+    bulk_delays: Option<[Duration; COMMON_DELAY_SAMPLE_COUNT]>,
     groups: BTreeMap<Holders, Box<AdmissionQueue>>,
     /// The groups whose queues may have requests.
     backlogged_groups: BTreeSet<Holders>,
@@ -116,6 +127,12 @@ pub(super) struct AdmissionController {
     usage: QueueUsage,
     /// The slots of the requests in progress that do not count in the node's window.
     inactive_slot_count: usize,
+    /// The slots of the requests in progress, by client.
+    client_slot_counts: BTreeMap<PublicKey, usize>,
+    /// The client of the latest valid request, of any protocol.
+    latest_client: Option<PublicKey>,
+    /// Until then, an earlier client counts as active too.
+    shared_until: Instant,
 }
 
 impl AdmissionController {
@@ -124,13 +141,16 @@ impl AdmissionController {
             protocol,
             latency_target,
             node: AdmissionQueue::new(Window::new(protocol, latency_target, Duration::ZERO)),
-            batches: AdmissionQueue::new(Window::new(protocol, latency_target, Duration::ZERO)),
-            batch_delays: None,
+            bulk: AdmissionQueue::new(Window::new(protocol, latency_target, Duration::ZERO)),
+            bulk_delays: None,
             groups: BTreeMap::new(),
             backlogged_groups: BTreeSet::new(),
             schedule: VecDeque::new(),
             usage: QueueUsage::default(),
             inactive_slot_count: 0,
+            client_slot_counts: BTreeMap::new(),
+            latest_client: None,
+            shared_until: Instant(0),
         }
     }
 
@@ -142,9 +162,25 @@ impl AdmissionController {
         &mut self.get_queue(QueueId::Group(slot.group_id.holders)).window
     }
 
+    /// Notes a request of `client` whose signature is valid.
+    pub(super) fn record_client(&mut self, now: Instant, client: PublicKey) {
+        if self.latest_client.replace(client).is_some_and(|latest| latest != client) {
+            self.shared_until = now + CLIENT_ACTIVITY_DURATION;
+        }
+    }
+
+    /// Returns whether the open requests of `client` can delay another client that has far fewer.
+    pub(super) fn exceeds_share(&self, now: Instant, client: &PublicKey) -> bool {
+        let slot_count = self.usage.count_client_slots(client)
+            + self.client_slot_counts.get(client).unwrap_or(&0);
+        now < self.shared_until
+            && slot_count >= MIN_SHARE_SLOT_COUNT + self.bulk.window.get_transit_size() as usize
+            && slot_count >= self.usage.get_max_client_count() / BACKLOG_SHARE_DIVISOR
+    }
+
     /// Returns the queue in which `queued` has to wait.
     pub(super) fn find_wait(&mut self, queued: &QueuedRequest) -> Option<QueueId> {
-        let first = if queued.is_batch() { QueueId::Batches } else { QueueId::Node };
+        let first = if queued.is_bulk { QueueId::Bulk } else { QueueId::Node };
         if !self.get_queue(first).is_open() || !self.node.is_open() {
             return Some(first);
         }
@@ -207,7 +243,7 @@ impl AdmissionController {
     ) -> Vec<(QueuedRequest, Option<DropCause>)> {
         let mut expired = Vec::new();
         let group_ids = std::mem::take(&mut self.backlogged_groups).into_iter().map(QueueId::Group);
-        for queue_id in group_ids.chain([QueueId::Node, QueueId::Batches]) {
+        for queue_id in group_ids.chain([QueueId::Node, QueueId::Bulk]) {
             let AdmissionQueue { queue, window, lacked_quorum_at, .. } = self.get_queue(queue_id);
             // Saturated signers are silent for as long as their sessions take.
             let session_time = 2 * window.get_session_time();
@@ -248,37 +284,40 @@ impl AdmissionController {
             *used_at = now;
             window.acquire_slots(count)
         });
-        let is_batch = queued.is_batch();
-        let batch_counts = is_batch.then(|| self.batches.window.acquire_slots(count));
+        let client = queued.request.authorization.client;
+        change_count(&mut self.client_slot_counts, client, count.cast_signed());
+        let bulk_counts = queued.is_bulk.then(|| self.bulk.window.acquire_slots(count));
         Slot {
             group_id,
+            client,
             count,
-            is_batch,
+            is_batch: queued.is_batch(),
+            is_bulk: queued.is_bulk,
             used_counts,
-            batch_counts,
+            bulk_counts,
             is_active: true,
             has_fallback: false,
         }
     }
 
-    /// Takes a late batch item of this `age` out of the window of batches, unless all sessions take that long.
-    pub(super) fn release_stalled_batch_slot(&mut self, slot: &mut Slot, age: Duration) {
-        if age >= self.latency_target / 4 + 2 * self.batches.window.get_session_time() {
-            self.release_batch_slot(slot);
+    /// Takes a late request of this `age` out of the bulk window, unless all sessions take that long.
+    pub(super) fn release_stalled_bulk_slot(&mut self, slot: &mut Slot, age: Duration) {
+        if age >= self.latency_target / 4 + 2 * self.bulk.window.get_session_time() {
+            self.release_bulk_slot(slot);
         }
     }
 
-    fn release_batch_slot(&mut self, slot: &mut Slot) {
-        if slot.batch_counts.take().is_some() {
-            self.batches.window.used_slot_count -= slot.count;
-            self.schedule_queue(QueueId::Batches);
+    fn release_bulk_slot(&mut self, slot: &mut Slot) {
+        if slot.bulk_counts.take().is_some() {
+            self.bulk.window.used_slot_count -= slot.count;
+            self.schedule_queue(QueueId::Bulk);
         }
     }
 
     pub(super) fn record_attempt(&mut self, slot: &Slot, method: Method) {
         self.get_window(slot).record_attempt(method);
-        if slot.is_batch {
-            self.batches.window.record_attempt(method);
+        if slot.is_bulk {
+            self.bulk.window.record_attempt(method);
         }
     }
 
@@ -302,7 +341,8 @@ impl AdmissionController {
     }
 
     pub(super) fn release_slot(&mut self, mut slot: Slot) {
-        self.release_batch_slot(&mut slot);
+        self.release_bulk_slot(&mut slot);
+        change_count(&mut self.client_slot_counts, slot.client, -slot.count.cast_signed());
         self.get_window(&slot).fallback_count -= usize::from(slot.has_fallback);
         match slot.is_active {
             true => self.node.window.used_slot_count -= slot.count,
@@ -328,23 +368,23 @@ impl AdmissionController {
     pub(super) fn record_success(&mut self, slot: &Slot, delay: Duration) {
         self.record_session_delay(slot, delay);
         self.get_window(slot).record_success(delay);
-        if slot.is_batch {
-            let delays = self.batch_delays.get_or_insert([delay; _]);
+        if slot.is_bulk {
+            let delays = self.bulk_delays.get_or_insert([delay; _]);
             delays.rotate_right(1);
             delays[0] = delay;
             let common_delay = delays.iter().copied().fold(delay, Ord::min);
-            let window = &mut self.batches.window;
-            let counts = slot.batch_counts.unwrap_or([window.used_slot_count.max(slot.count); 2]);
+            let window = &mut self.bulk.window;
+            let counts = slot.bulk_counts.unwrap_or([window.used_slot_count.max(slot.count); 2]);
             window.record_delay(common_delay * COMMON_DELAY_FACTOR, counts, true);
             window.record_success(common_delay);
-            self.schedule_queue(QueueId::Batches);
+            self.schedule_queue(QueueId::Bulk);
         }
     }
 
     /// Takes the median `round_trip` of the cell peers, and forgets the groups that are not in use.
     pub(super) fn handle_tick(&mut self, now: Instant, round_trip: Duration) {
         self.node.window.set_round_trip(round_trip);
-        self.batches.window.set_round_trip(round_trip);
+        self.bulk.window.set_round_trip(round_trip);
         self.groups.retain(|_, group| {
             group.window.used_slot_count > 0
                 || !group.queue.is_empty()
@@ -367,12 +407,14 @@ impl AdmissionController {
         require_count("the active slot count", sum_slots(&|slot| slot.is_active), used_count)?;
         let inactive_count = sum_slots(&|slot| !slot.is_active);
         require_equal("inactive_slot_count", self.inactive_slot_count, inactive_count)?;
+        let client_count = self.client_slot_counts.values().sum();
+        require_equal("the clients' slot count", client_count, used_count + inactive_count)?;
         let mut usage = QueueUsage::default();
-        let batch_count = sum_slots(&|slot| slot.batch_counts.is_some());
-        require_count("the batches' slot count", batch_count, self.batches.window.used_slot_count)?;
-        let is_served = self.batches.is_scheduled || self.batches.window.used_slot_count > 0;
-        require_equal("the batches' liveness", self.batches.queue.is_empty() || is_served, true)?;
-        let requests = self.node.queue.list_requests().chain(self.batches.queue.list_requests());
+        let bulk_count = sum_slots(&|slot| slot.bulk_counts.is_some());
+        require_count("the bulk slot count", bulk_count, self.bulk.window.used_slot_count)?;
+        let is_served = self.bulk.is_scheduled || self.bulk.window.used_slot_count > 0;
+        require_equal("the bulk queue's liveness", self.bulk.queue.is_empty() || is_served, true)?;
+        let requests = self.node.queue.list_requests().chain(self.bulk.queue.list_requests());
         requests.for_each(|queued| usage.add_request(queued));
         for (holders, group) in &self.groups {
             let slot_count = sum_slots(&|slot| slot.group_id.holders == *holders);
@@ -388,7 +430,7 @@ impl AdmissionController {
     fn get_queue(&mut self, queue_id: QueueId) -> &mut AdmissionQueue {
         let holders = match queue_id {
             QueueId::Node => return &mut self.node,
-            QueueId::Batches => return &mut self.batches,
+            QueueId::Bulk => return &mut self.bulk,
             QueueId::Group(holders) => holders,
         };
         self.groups.entry(holders).or_insert_with(|| {

@@ -245,7 +245,7 @@ impl Planner {
                 let controller = self.get_controller(coordination.slot.group_id);
                 controller.deactivate_slot(&context.limits, &mut coordination.slot);
                 let age = now - coordination.admitted_at;
-                controller.release_stalled_batch_slot(&mut coordination.slot, age);
+                controller.release_stalled_bulk_slot(&mut coordination.slot, age);
             }
         }
         let attempts = coordination.attempts.iter().filter(|_| !coordination.has_failure);

@@ -20,6 +20,8 @@ pub(super) struct QueuedRequest {
     pub(super) requester: Requester,
     pub(super) request: Request,
     pub(super) group_id: GroupId,
+    /// Whether it passes the bulk window: it is a batch item, or its client exceeds its share.
+    pub(super) is_bulk: bool,
 }
 
 impl QueuedRequest {
@@ -67,6 +69,15 @@ impl QueueUsage {
             && *forwarded_count.unwrap_or(&0) < limits.forwarded_slots_per_peer
     }
 
+    pub(super) fn count_client_slots(&self, client: &PublicKey) -> usize {
+        self.by_client.get(client).copied().unwrap_or(0)
+    }
+
+    /// Returns the slots of the client that has the most.
+    pub(super) fn get_max_client_count(&self) -> usize {
+        self.by_client.values().copied().max().unwrap_or(0)
+    }
+
     pub(super) fn add_request(&mut self, queued: &QueuedRequest) {
         self.change_counts(queued, 1);
     }
@@ -85,7 +96,7 @@ impl QueueUsage {
     }
 }
 
-fn change_count<K: Copy + Ord>(counts: &mut BTreeMap<K, usize>, key: K, change: isize) {
+pub(super) fn change_count<K: Copy + Ord>(counts: &mut BTreeMap<K, usize>, key: K, change: isize) {
     let count = counts.entry(key).or_default();
     *count = count.strict_add_signed(change);
     if *count == 0 {

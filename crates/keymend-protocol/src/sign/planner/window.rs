@@ -67,8 +67,12 @@ impl Window {
 
     /// A window that five holders have enlarged must not move to the costlier method all at once.
     pub(super) fn has_free_fallback(&self) -> bool {
-        (self.fallback_count as f32)
-            < MAX_FALLBACK_COUNT + 3.0 * TRANSIT_RATE * self.round_trip.as_secs_f32()
+        (self.fallback_count as f32) < MAX_FALLBACK_COUNT + 3.0 * self.get_transit_size()
+    }
+
+    /// Returns the slots that one round trip occupies at the [`TRANSIT_RATE`].
+    pub(super) fn get_transit_size(&self) -> f32 {
+        TRANSIT_RATE * self.round_trip.as_secs_f32()
     }
 
     pub(super) fn get_round_trip(&self) -> Duration {
@@ -147,7 +151,7 @@ impl Window {
             Protocol::Frost => (8.0, 64.0, 512.0),
             Protocol::Ecdsa => (1.0, 8.0, 192.0),
         };
-        let transit_size = TRANSIT_RATE * self.round_trip.as_secs_f32();
+        let transit_size = self.get_transit_size();
         // The cheap method has the highest rates, at which a long queue delays the most other keys.
         let max_cost = self.protocol.get_threshold_method().get_cost() as f32;
         let full_target_size = FULL_TARGET_SIZE * (self.cost / max_cost).sqrt();
