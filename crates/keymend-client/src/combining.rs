@@ -116,7 +116,7 @@ impl Client {
             let hint = AttemptHint {
                 age_ms: (now - call.started).as_millis() as u32,
                 is_combined: true,
-                ..build_first_hint(now, call.started + call.timeout)
+                ..build_first_hint(now, self.compute_attempt_deadline(call.started, now))
             };
             let message = encode_requests(std::slice::from_ref(&request), &hint);
             attempts.push((Reservation::new(endpoint), message, request, call));

@@ -15,6 +15,8 @@ const BUDGET_SCALE: u32 = 8;
 const MAX_WAITING_COUNT: usize = 8192;
 /// The late requests that may retry at once. It paces their backlog after an outage or an overload.
 pub(crate) const MAX_LATE_RETRY_COUNT: usize = 64;
+/// A sustained overload ends after this long without a refused call, or without a successful one.
+const SHEDDING_DURATION: Duration = Duration::from_secs(1);
 const LOG_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The recent traffic of a client.
@@ -22,6 +24,9 @@ pub(crate) struct Pacing {
     pub(crate) budget: DelegationBudget,
     refilled_at: Instant,
     attempt_duration: ResponseTime<Instant>,
+    succeeded_at: Instant,
+    /// When a sustained overload ends, and the timeout of the call that has waited in vain.
+    shedding: Option<(Instant, Duration)>,
     waiting_permits: Arc<Semaphore>,
     late_permits: Arc<Semaphore>,
     next_log_at: Instant,
@@ -33,6 +38,8 @@ impl Pacing {
             budget: DelegationBudget::with_scale(BUDGET_SCALE),
             refilled_at: now,
             attempt_duration: ResponseTime::default(),
+            succeeded_at: now,
+            shedding: None,
             waiting_permits: Arc::new(Semaphore::new(MAX_WAITING_COUNT)),
             late_permits: Arc::new(Semaphore::new(MAX_LATE_RETRY_COUNT)),
             next_log_at: now,
@@ -63,6 +70,21 @@ impl Pacing {
     /// Records the `duration` of a successful attempt.
     pub(crate) fn record_duration(&mut self, now: Instant, duration: Duration) {
         self.attempt_duration.record_sample(now, duration);
+        self.succeeded_at = now;
+    }
+
+    /// S6: returns whether an overload has outlasted a single call with at least this `timeout`.
+    /// It is then no burst, and such calls do not wait for it to end.
+    pub(crate) fn is_shedding(&self, now: Instant, timeout: Duration) -> bool {
+        self.shedding.is_some_and(|(end, max_timeout)| now < end && timeout <= max_timeout)
+    }
+
+    /// Records that a single call with this `timeout` ends as `overloaded`, after its wait or while shedding.
+    pub(crate) fn record_shed_call(&mut self, now: Instant, timeout: Duration) {
+        // Without successes, the shortened deadlines could be the cause of the refusals.
+        let end = self.succeeded_at + SHEDDING_DURATION;
+        let previous = self.shedding.filter(|(end, _)| now < *end);
+        self.shedding = Some((end, previous.map_or(timeout, |(_, other)| other.max(timeout))));
     }
 
     /// S6: lets one more request wait for an overload to end, unless too many do.

@@ -314,6 +314,11 @@ impl<'a> Dispatch<'a> {
         seed.is_none_or(|seed| self.client.has_other_quorum(seed, &open_nodes, now))
     }
 
+    fn is_single_signature(&self) -> bool {
+        matches!(self.request.item.operation, Operation::Sign(_))
+            && (self.is_combined || self.request.proof.is_empty())
+    }
+
     fn is_late(&self, now: Instant) -> bool {
         now - self.started >= self.client.latency_target
     }
@@ -334,8 +339,10 @@ impl<'a> Dispatch<'a> {
     /// Fails if the request has no attempt, and may wait no longer for an overload to end.
     fn check_overload(&mut self, now: Instant) -> Result<()> {
         let (is_idle, age) = (self.in_flight.is_empty(), now - self.started);
-        let is_final =
-            |error: &mut _| is_idle && self.retries.is_error_final(self.client, age, error);
+        let is_single = self.is_single_signature();
+        let is_final = |error: &mut _| {
+            is_idle && self.retries.is_error_final(self.client, age, is_single, error)
+        };
         self.last_error.take_if(is_final).map_or(Ok(()), Err)
     }
 
@@ -348,12 +355,16 @@ impl<'a> Dispatch<'a> {
             return false;
         }
         self.attempted_at = now;
+        let deadline = match self.is_single_signature() {
+            true => self.deadline.min(self.client.compute_attempt_deadline(self.started, now)),
+            false => self.deadline,
+        };
         let hint = AttemptHint {
             age_ms: (now - self.started).as_millis() as u32,
             failed_nodes: std::array::from_fn(|index| self.silent_nodes.get(index).copied()),
             is_speculative: cause == Cause::Slowness,
             is_combined: self.is_combined,
-            ..build_first_hint(now, self.deadline)
+            ..build_first_hint(now, deadline)
         };
         let (request, node) = (self.request, Reservation::new(endpoint.clone()));
         let (client, requests) = (self.client, std::slice::from_ref(request));
@@ -375,9 +386,9 @@ impl<'a> Dispatch<'a> {
     /// Logs a signing request that has failed or, unless it is a batch item, was late.
     fn log_result(&self, result: &Result<Response>) {
         let now = Instant::now();
-        let is_notable = result.as_ref().map_or_else(Error::is_retryable, |_| {
-            self.is_late(now) && (self.is_combined || self.request.proof.is_empty())
-        });
+        let is_notable = result
+            .as_ref()
+            .map_or_else(Error::is_retryable, |_| self.is_late(now) && self.is_single_signature());
         if is_notable
             && matches!(self.request.item.operation, Operation::Sign(_))
             && self.client.shared.pacing.lock().acquire_log_line(now)

@@ -64,14 +64,41 @@ impl RetryPolicy {
     /// Returns whether a request of this `age` ends with `error` instead of waiting.
     ///
     /// A bounded number of requests wait for an overload to end, for half of the timeout. So a
-    /// burst loses none, and an open-loop caller's requests do not pile up.
-    pub(super) fn is_error_final(&mut self, client: &Client, age: Duration, error: &Error) -> bool {
+    /// burst loses none, and an open-loop caller's requests do not pile up. Once a single call has
+    /// waited in vain, no other does while the overload lasts.
+    pub(super) fn is_error_final(
+        &mut self,
+        client: &Client,
+        age: Duration,
+        is_single: bool,
+        error: &Error,
+    ) -> bool {
         if error.get_code() != Some(ErrorCode::Overloaded) {
             return false;
         }
-        if self.waiting_permit.is_none() {
-            self.waiting_permit = client.shared.pacing.lock().acquire_waiting_permit();
+        let (now, has_expired) = (Instant::now(), age >= client.timeout / 2);
+        let mut pacing = client.shared.pacing.lock();
+        if is_single && (has_expired || pacing.is_shedding(now, client.timeout)) {
+            pacing.record_shed_call(now, client.timeout);
+            return true;
         }
-        self.waiting_permit.is_none() || age >= client.timeout / 2
+        if self.waiting_permit.is_none() {
+            self.waiting_permit = pacing.acquire_waiting_permit();
+        }
+        self.waiting_permit.is_none() || has_expired
+    }
+}
+
+impl Client {
+    /// Returns the deadline of an attempt for a single signing call that began at `started`.
+    ///
+    /// In a sustained overload, a node would keep an excess call in its queue for 1 s, and then refuse
+    /// it. A late call gets the whole timeout, because it has failed for another reason.
+    pub(crate) fn compute_attempt_deadline(&self, started: Instant, now: Instant) -> Instant {
+        let pacing = self.shared.pacing.lock();
+        if now - started >= self.latency_target || !pacing.is_shedding(now, self.timeout) {
+            return started + self.timeout;
+        }
+        started + self.timeout.min(self.latency_target + 2 * pacing.get_attempt_duration())
     }
 }

@@ -230,6 +230,47 @@ async fn reports_an_overload_instead_of_waiting_for_the_timeout() {
     assert!(error.is_retryable());
 }
 
+/// S6: the nodes refuse every request for one message, and sign the others.
+#[tokio::test(start_paused = true)]
+async fn refuses_at_once_while_a_sustained_overload_lasts() {
+    let cluster = MockCluster::start().await;
+    let (excess, _) = cluster.build_arguments(1, b"excess");
+    let refused_operation = Operation::Sign(excess.clone());
+    cluster.set_script(move |_, request, response| {
+        match request.item.operation == refused_operation {
+            true => refuse(ErrorCode::Overloaded),
+            false => Reply::Answer(response),
+        }
+    });
+    let client = cluster.create_client().with_timeout(Duration::from_secs(4));
+    // Returns the time until the refusal, and the deadline of the first attempt.
+    let measure_refusal = async |client: &crate::Client, concurrent_count| {
+        let (started, hint_count) = (Instant::now(), cluster.shared.hints.lock().len());
+        let refusal = async {
+            let error = client.sign(excess.clone()).await.unwrap_err();
+            assert_eq!(error.get_code(), Some(ErrorCode::Overloaded));
+            started.elapsed()
+        };
+        let other_calls = async {
+            for _ in 0..concurrent_count {
+                sleep(Duration::from_millis(200)).await;
+                client.sign(cluster.build_arguments(2, b"other").0).await.unwrap();
+            }
+        };
+        let (duration, ()) = tokio::join!(refusal, other_calls);
+        (duration.as_millis(), cluster.shared.hints.lock()[hint_count].remaining_ms.unwrap())
+    };
+    assert!(matches!(measure_refusal(&client, 13).await, (2000.., 3750)));
+    for _ in 0..20 {
+        assert!(matches!(measure_refusal(&client, 1).await, (..100, 250..400)));
+    }
+    // A longer timeout may outlast the overload.
+    let other_client = client.with_timeout(Duration::from_secs(8));
+    assert!(matches!(measure_refusal(&other_client, 21).await, (4000.., 7500)));
+    sleep(Duration::from_secs(1)).await;
+    assert!(matches!(measure_refusal(&client, 0).await, (2000.., 3750)));
+}
+
 /// S6: another node would forward to the same 3 holders.
 #[tokio::test(start_paused = true)]
 async fn retries_an_overloaded_key_only_at_its_holders() {
