@@ -23,6 +23,8 @@ const DELAY_HALF_LIFE: Duration = Duration::from_millis(500);
 const OPEN_ATTEMPT_DELAY: Duration = Duration::from_micros(100);
 /// A peer that is not chosen sends no frames, so its reported load has to decay.
 const LOAD_HALF_LIFE: Duration = Duration::from_millis(100);
+/// The rise of the lowest recent round trip per heartbeat interval.
+const MIN_ROUND_TRIP_STEP: Duration = Duration::from_micros(250);
 /// Bounds the memory for a peer that answers no proposal.
 const MAX_PROPOSAL_COUNT: usize = 1024;
 
@@ -31,6 +33,8 @@ const MAX_PROPOSAL_COUNT: usize = 1024;
 pub(crate) struct PeerHealth {
     /// The latest round trip of the link's heartbeats, which follows a queue only slowly.
     link_round_trip: Option<Duration>,
+    /// The lowest recent round trip, which a standing queue does not lengthen.
+    min_round_trip: Option<Duration>,
     /// Of the probes, and of the first response to each proposal.
     response_time: ResponseTime<Instant>,
     /// The unanswered proposals with their send times, oldest first.
@@ -114,7 +118,21 @@ impl PeerHealth {
         self.link_round_trip = round_trip;
     }
 
-    /// Returns the round trip of the network, without queueing.
+    /// Called once per heartbeat interval.
+    pub(crate) fn update_min_round_trip(&mut self) {
+        let latest = self.get_round_trip();
+        let limit = self.min_round_trip.map_or(latest, |minimum| minimum + MIN_ROUND_TRIP_STEP);
+        // A larger rise is a change of the network.
+        let minimum = limit.clamp(latest.saturating_sub(MAX_JITTER), latest);
+        self.min_round_trip = self.link_round_trip.map(|_| minimum);
+    }
+
+    /// Like [`Self::get_round_trip`], but it takes over a minute to follow a lasting load.
+    pub(crate) fn get_min_round_trip(&self) -> Duration {
+        self.min_round_trip.unwrap_or(Duration::MAX).min(self.get_round_trip())
+    }
+
+    /// Returns the round trip of the network, without short-lived queues.
     pub(crate) fn get_round_trip(&self) -> Duration {
         let median = Some(self.response_time.get_median()).filter(|median| !median.is_zero());
         self.link_round_trip.into_iter().chain(median).min().unwrap_or_default()

@@ -49,7 +49,7 @@ fn send_batch(
     requests.into_iter().map(|request| cluster.send_request(node_id, request)).collect()
 }
 
-fn enroll_second_client(cluster: &mut Cluster) -> SigningKey {
+pub fn enroll_second_client(cluster: &mut Cluster) -> SigningKey {
     let client = SigningKey::generate(cluster.get_rng());
     let mut record = cluster.get_cluster_state().get_clients().values().next().unwrap().clone();
     record.public_key = client.get_public_key();

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a helper's failure fails its test")]
 
 mod audit_wait;
+mod bulk_window;
 mod cheating;
 mod connectivity;
 mod faults;

@@ -389,7 +389,12 @@ fn retries_for_a_key_with_two_blank_holders_start_few_attempts_until_a_third_ret
 /// Returns a cluster in which only node 1 has spare capacity, and 32 of that node's keys. Each group
 /// of holders has only a few of them.
 pub fn start_cluster_with_many_groups() -> (Cluster, Vec<CertifiedRecord>) {
-    let options = ClusterOptions { node_count: 12, worker_count: 1, ..Default::default() };
+    start_many_groups(ClusterOptions::default().link_delay)
+}
+
+pub fn start_many_groups(link_delay: Duration) -> (Cluster, Vec<CertifiedRecord>) {
+    let options =
+        ClusterOptions { node_count: 12, worker_count: 1, link_delay, ..Default::default() };
     let mut cluster = Cluster::start(options);
     let keys = std::iter::repeat_with(|| cluster.create_key(Scheme::EcdsaSecp256k1));
     let keys = keys.filter(|key| key.record.holders.contains(&NodeId(1))).take(32).collect();

@@ -44,8 +44,8 @@ impl Planner {
         };
         let group_id = GroupId::from(&*record);
         let (now, controller) = (context.get_now(), self.get_controller(group_id));
-        let is_bulk = requester.call.is_batch(&request)
-            || controller.exceeds_share(now, &request.authorization.client);
+        let is_batch = requester.call.is_batch(&request);
+        let is_bulk = controller.is_bulk(now, &request.authorization.client, is_batch);
         let queued = QueuedRequest { requester, request, group_id, is_bulk };
         if let Some(queue_id) = controller.find_wait(&queued) {
             // Only an enrolled client has a share of the queue.
@@ -164,9 +164,11 @@ impl Planner {
         controller.record_job_delay(&admitted.slot, context.get_now() - admitted.admitted_at);
         match result {
             Ok(target) => {
-                let client = admitted.request.authorization.client;
-                for controller in &mut self.controllers {
-                    controller.record_client(context.get_now(), client);
+                if !admitted.requester.call.is_batch(&admitted.request) {
+                    let (now, client) = (context.get_now(), admitted.request.authorization.client);
+                    for controller in &mut self.controllers {
+                        controller.record_single_request(now, client);
+                    }
                 }
                 self.start_coordination(context, admitted, target)
             }

@@ -7,7 +7,7 @@
 //! Neither bounds the signers' queues for an overload over many groups: its sessions leave the node's
 //! window when they are late, and each group has only a few. So *bulk* requests first pass a third window,
 //! which measures the delay that the sessions of all groups have in common. They are batch items, and
-//! the single requests of a client that exceeds its share.
+//! the single requests of a client that exceeds its share ([`ClientShares`]).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -15,7 +15,8 @@ use std::time::Duration;
 use keymend_crypto::identity::PublicKey;
 
 use super::Protocol;
-use super::queue::{FairQueue, QueueUsage, QueuedRequest, change_count, count_slots};
+use super::queue::{FairQueue, QueueUsage, QueuedRequest, count_slots};
+use super::share::ClientShares;
 use super::window::Window;
 use crate::cluster::Holders;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
@@ -29,14 +30,10 @@ const MAX_QUEUE_WAIT: Duration = Duration::from_secs(1);
 pub(super) const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 /// The shortest delay of this many sessions is common to all groups, and not that of a slow signer.
 const COMMON_DELAY_SAMPLE_COUNT: usize = 4;
-/// The requests beside the bulk ones wait up to this many times as long as that shortest delay.
-const COMMON_DELAY_FACTOR: u32 = 4;
-/// A client is within its share with fewer open slots than this, besides those in transit.
-const MIN_SHARE_SLOT_COUNT: usize = 32;
-/// So is one with less than one part in this many of the longest backlog.
-const BACKLOG_SHARE_DIVISOR: usize = 4;
-/// A client is protected from the others for this long after its latest request.
-const CLIENT_ACTIVITY_DURATION: Duration = Duration::from_secs(60);
+/// The factor on that delay in the bulk window. It keeps the signers' queues short for other requests.
+const PROTECTIVE_DELAY_FACTOR: u32 = 16;
+/// The same for the single requests of a sole client, which only need to be on time themselves.
+const SOLE_CLIENT_DELAY_FACTOR: u32 = 4;
 
 /// One of the queues, each of which has a window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,12 +124,7 @@ pub(super) struct AdmissionController {
     usage: QueueUsage,
     /// The slots of the requests in progress that do not count in the node's window.
     inactive_slot_count: usize,
-    /// The slots of the requests in progress, by client.
-    client_slot_counts: BTreeMap<PublicKey, usize>,
-    /// The client of the latest valid request, of any protocol.
-    latest_client: Option<PublicKey>,
-    /// Until then, an earlier client counts as active too.
-    shared_until: Instant,
+    shares: ClientShares,
 }
 
 impl AdmissionController {
@@ -148,9 +140,7 @@ impl AdmissionController {
             schedule: VecDeque::new(),
             usage: QueueUsage::default(),
             inactive_slot_count: 0,
-            client_slot_counts: BTreeMap::new(),
-            latest_client: None,
-            shared_until: Instant(0),
+            shares: ClientShares::default(),
         }
     }
 
@@ -162,20 +152,16 @@ impl AdmissionController {
         &mut self.get_queue(QueueId::Group(slot.group_id.holders)).window
     }
 
-    /// Notes a request of `client` whose signature is valid.
-    pub(super) fn record_client(&mut self, now: Instant, client: PublicKey) {
-        if self.latest_client.replace(client).is_some_and(|latest| latest != client) {
-            self.shared_until = now + CLIENT_ACTIVITY_DURATION;
-        }
+    /// Notes a single request of `client` whose signature is valid.
+    pub(super) fn record_single_request(&mut self, now: Instant, client: PublicKey) {
+        self.shares.record_single_request(now, client);
+        self.bulk.window.set_growth_limit(true);
     }
 
-    /// Returns whether the open requests of `client` can delay another client that has far fewer.
-    pub(super) fn exceeds_share(&self, now: Instant, client: &PublicKey) -> bool {
-        let slot_count = self.usage.count_client_slots(client)
-            + self.client_slot_counts.get(client).unwrap_or(&0);
-        now < self.shared_until
-            && slot_count >= MIN_SHARE_SLOT_COUNT + self.bulk.window.get_transit_size() as usize
-            && slot_count >= self.usage.get_max_client_count() / BACKLOG_SHARE_DIVISOR
+    /// Returns whether a request of `client` has to pass the bulk window.
+    pub(super) fn is_bulk(&self, now: Instant, client: &PublicKey, is_batch: bool) -> bool {
+        let transit_count = self.bulk.window.get_transit_size() as usize;
+        self.shares.is_bulk(now, (client, is_batch), &self.usage, transit_count)
     }
 
     /// Returns the queue in which `queued` has to wait.
@@ -241,7 +227,7 @@ impl AdmissionController {
         now: Instant,
         has_quorum: impl Fn(&Holders, Duration) -> bool,
     ) -> Vec<(QueuedRequest, Option<DropCause>)> {
-        let mut expired = Vec::new();
+        let (mut expired, mut is_overloaded) = (Vec::new(), false);
         let group_ids = std::mem::take(&mut self.backlogged_groups).into_iter().map(QueueId::Group);
         for queue_id in group_ids.chain([QueueId::Node, QueueId::Bulk]) {
             let AdmissionQueue { queue, window, lacked_quorum_at, .. } = self.get_queue(queue_id);
@@ -267,11 +253,15 @@ impl AdmissionController {
             }) {
                 let cause =
                     if is_late(&queued) { DropCause::Deadline } else { DropCause::QueueTimeout };
+                is_overloaded |= queue_id.get_holders().is_none() && !queued.is_batch();
                 expired.push((queued, has_quorum.then_some(cause)));
             }
             if !queue.is_empty() {
                 self.backlogged_groups.extend(queue_id.get_holders());
             }
+        }
+        if is_overloaded {
+            self.shares.record_overload(now);
         }
         expired.iter().for_each(|(queued, _)| self.usage.remove_request(queued));
         expired
@@ -285,7 +275,7 @@ impl AdmissionController {
             window.acquire_slots(count)
         });
         let client = queued.request.authorization.client;
-        change_count(&mut self.client_slot_counts, client, count.cast_signed());
+        self.shares.change_slot_count(client, count.cast_signed());
         let bulk_counts = queued.is_bulk.then(|| self.bulk.window.acquire_slots(count));
         Slot {
             group_id,
@@ -342,7 +332,7 @@ impl AdmissionController {
 
     pub(super) fn release_slot(&mut self, mut slot: Slot) {
         self.release_bulk_slot(&mut slot);
-        change_count(&mut self.client_slot_counts, slot.client, -slot.count.cast_signed());
+        self.shares.change_slot_count(slot.client, -slot.count.cast_signed());
         self.get_window(&slot).fallback_count -= usize::from(slot.has_fallback);
         match slot.is_active {
             true => self.node.window.used_slot_count -= slot.count,
@@ -364,18 +354,30 @@ impl AdmissionController {
         self.get_window(slot).record_delay(delay, slot.used_counts[1], slot.is_batch);
     }
 
-    /// Like [`Self::record_session_delay`], for a session that has produced its signature.
-    pub(super) fn record_success(&mut self, slot: &Slot, delay: Duration) {
+    /// Like [`Self::record_session_delay`], for a session that has produced its signature. `hidden_delay`
+    /// is the queueing that the measured round trips include.
+    pub(super) fn record_success(
+        &mut self,
+        now: Instant,
+        slot: &Slot,
+        delay: Duration,
+        hidden_delay: Duration,
+    ) {
         self.record_session_delay(slot, delay);
         self.get_window(slot).record_success(delay);
         if slot.is_bulk {
+            let delay = delay + hidden_delay * self.shares.has_single_requests(now).into();
             let delays = self.bulk_delays.get_or_insert([delay; _]);
             delays.rotate_right(1);
             delays[0] = delay;
             let common_delay = delays.iter().copied().fold(delay, Ord::min);
+            let factor = match slot.is_batch || self.shares.has_other_client(now, &slot.client) {
+                true => PROTECTIVE_DELAY_FACTOR,
+                false => SOLE_CLIENT_DELAY_FACTOR,
+            };
             let window = &mut self.bulk.window;
             let counts = slot.bulk_counts.unwrap_or([window.used_slot_count.max(slot.count); 2]);
-            window.record_delay(common_delay * COMMON_DELAY_FACTOR, counts, true);
+            window.record_delay(common_delay * factor, counts, false);
             window.record_success(common_delay);
             self.schedule_queue(QueueId::Bulk);
         }
@@ -385,6 +387,7 @@ impl AdmissionController {
     pub(super) fn handle_tick(&mut self, now: Instant, round_trip: Duration) {
         self.node.window.set_round_trip(round_trip);
         self.bulk.window.set_round_trip(round_trip);
+        self.bulk.window.set_growth_limit(self.shares.has_single_requests(now));
         self.groups.retain(|_, group| {
             group.window.used_slot_count > 0
                 || !group.queue.is_empty()
@@ -407,7 +410,7 @@ impl AdmissionController {
         require_count("the active slot count", sum_slots(&|slot| slot.is_active), used_count)?;
         let inactive_count = sum_slots(&|slot| !slot.is_active);
         require_equal("inactive_slot_count", self.inactive_slot_count, inactive_count)?;
-        let client_count = self.client_slot_counts.values().sum();
+        let client_count = self.shares.count_slots();
         require_equal("the clients' slot count", client_count, used_count + inactive_count)?;
         let mut usage = QueueUsage::default();
         let bulk_count = sum_slots(&|slot| slot.bulk_counts.is_some());

@@ -16,6 +16,7 @@ mod lost_keys;
 mod queue;
 mod result;
 mod selection;
+mod share;
 mod turns;
 mod window;
 
@@ -301,6 +302,7 @@ impl Planner {
     fn maintain_peer(&mut self, context: &mut Context, peer_id: NodeId) {
         let round_trip = context.links.get_round_trip(peer_id);
         context.get_health(peer_id).set_link_round_trip(round_trip);
+        context.get_health(peer_id).update_min_round_trip();
         self.schemes.maintain_peer(context, peer_id);
         let is_linked = context.state == NodeState::Serving
             && peer_id != context.id

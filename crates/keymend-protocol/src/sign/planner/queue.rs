@@ -20,7 +20,7 @@ pub(super) struct QueuedRequest {
     pub(super) requester: Requester,
     pub(super) request: Request,
     pub(super) group_id: GroupId,
-    /// Whether it passes the bulk window: it is a batch item, or its client exceeds its share.
+    /// Whether it passes the bulk window.
     pub(super) is_bulk: bool,
 }
 

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use super::Planner;
-use super::attempt::{Attempt, Phase};
+use super::attempt::{Attempt, Phase, find_longest};
 use super::coordinator::{Outcome, SigningCoordination};
 use super::selection::scale_response_time;
 use crate::api::{RequestError, SignatureOutput};
+use crate::peer_health::PeerHealth;
 use crate::sign::interface::{Aggregate, AggregateError};
 use crate::sign::{AttemptId, Refusal};
 use crate::{Context, Counter, NodeId};
@@ -150,9 +151,13 @@ impl Planner {
         let idle_time = scale_response_time(winner.method, round_trip)
             + round_trip * winner.has_awaited_refill.into()
             + context.audit_delay.get_delay(now);
-        let delay = (coordination.own_delay + (now - winner.created_at)).saturating_sub(idle_time);
+        let duration = coordination.own_delay + (now - winner.created_at);
+        let delay = duration.saturating_sub(idle_time);
+        let min_round_trip = find_longest(context, &winner.peers, PeerHealth::get_min_round_trip);
+        let rise = scale_response_time(winner.method, round_trip.saturating_sub(min_round_trip));
+        let hidden_delay = (duration + rise).saturating_sub(idle_time) - delay;
         let controller = self.get_controller(coordination.slot.group_id);
-        controller.record_success(&coordination.slot, delay);
+        controller.record_success(now, &coordination.slot, delay, hidden_delay);
     }
 }
 

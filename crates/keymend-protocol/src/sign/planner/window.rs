@@ -16,6 +16,8 @@ const BATCH_DELAY_FACTOR: u32 = 4;
 const TRANSIT_RATE: f32 = 500.0;
 /// The open hedges of five holders by three, besides those in transit.
 const MAX_FALLBACK_COUNT: f32 = 44.0;
+/// With a growth limit, the size is at most this many times the recent slots in use.
+const MAX_GROWTH_FACTOR: f32 = 1.5;
 /// The number of recent samples that a mean reflects.
 const SMOOTHING: f32 = 8.0;
 
@@ -31,6 +33,7 @@ pub(super) struct Window {
     /// The requests that have hedged five holders with three.
     pub(super) fallback_count: usize,
     size: f32,
+    has_growth_limit: bool,
     /// The means of the sessions' delays in seconds, and of the work in progress beside them.
     means: Option<(f32, f32)>,
     /// The mean [`Method::get_cost`] of the recent attempts.
@@ -51,6 +54,7 @@ impl Window {
             used_slot_count: 0,
             fallback_count: 0,
             size: 0.0,
+            has_growth_limit: false,
             means: None,
             cost: method.get_cost() as f32,
             round_trip,
@@ -112,6 +116,14 @@ impl Window {
         self.update_size();
     }
 
+    /// Without the limit, the first sessions on idle signers open the window completely. When the windows
+    /// of all nodes do that at once, the signers' queues are long before any delay is measured.
+    pub(super) fn set_growth_limit(&mut self, has_limit: bool) {
+        if std::mem::replace(&mut self.has_growth_limit, has_limit) != has_limit {
+            self.update_size();
+        }
+    }
+
     pub(super) fn record_attempt(&mut self, method: Method) {
         self.cost += (method.get_cost() as f32 - self.cost) / SMOOTHING;
         self.update_size();
@@ -147,10 +159,14 @@ impl Window {
     fn update_size(&mut self) {
         // The largest window fits a link's queue, and an idle signer's limits.
         // A few FROST sessions saturate nothing, and must continue behind other traffic on a slow link.
-        let (min_size, initial_size, max_size) = match self.protocol {
-            Protocol::Frost => (8.0, 64.0, 512.0),
-            Protocol::Ecdsa => (1.0, 8.0, 192.0),
+        let (min_size, slow_start_size, initial_size, mut max_size) = match self.protocol {
+            Protocol::Frost => (8.0, 32.0, 64.0, 512.0),
+            Protocol::Ecdsa => (1.0, 16.0, 8.0, 192.0),
         };
+        if self.has_growth_limit {
+            let used_count = self.means.map_or(0.0, |(_, work)| work / self.cost);
+            max_size = (MAX_GROWTH_FACTOR * used_count).clamp(slow_start_size, max_size);
+        }
         let transit_size = self.get_transit_size();
         // The cheap method has the highest rates, at which a long queue delays the most other keys.
         let max_cost = self.protocol.get_threshold_method().get_cost() as f32;
