@@ -156,7 +156,11 @@ impl PeerHealth {
 
     /// Returns whether a message has arrived as recently as it does from a live peer that is probed.
     pub(crate) fn is_confirmed(&self, now: Instant) -> bool {
-        now - self.heard_at <= self.get_round_trip() + 2 * MAX_JITTER
+        self.has_message_within(now, self.get_round_trip() + 2 * MAX_JITTER)
+    }
+
+    pub(crate) fn has_message_within(&self, now: Instant, max_age: Duration) -> bool {
+        now - self.heard_at <= max_age
     }
 
     pub(crate) fn is_silent(&self, now: Instant) -> bool {

@@ -97,6 +97,11 @@ impl Context {
         f64::from(level) / f64::from(MAX_LEVEL)
     }
 
+    /// Returns the event loop's recent mean wait for a core, up to 16 times [`MAX_CORE_WAIT`].
+    pub(crate) fn get_core_wait(&self) -> Duration {
+        self.throttle.core_wait
+    }
+
     /// Returns whether work that has no rate, and that nothing waits for, may start.
     pub(crate) fn has_spare_cores(&self) -> bool {
         self.get_background_share() >= 0.5

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
+use keymend_protocol::api::AttemptHint;
 use keymend_protocol::attempts::Cause;
 use keymend_protocol::sign::Method;
 use keymend_protocol::{Counter, NodeId};
@@ -19,6 +20,7 @@ const FAULTY_NODES: [NodeId; 2] = [NodeId(4), NodeId(5)];
 /// The requests use about 70% of the capacity of 3 holders.
 const REQUESTS_PER_MS: f64 = 0.35;
 const JOB_TIME: Duration = Duration::from_micros(400);
+const SATURATED_CORE_WAIT: Duration = Duration::from_millis(3);
 
 #[derive(Debug)]
 struct Measurement {
@@ -173,6 +175,58 @@ fn pauses_of_all_holders_cause_few_hedges() {
         let result = measure_pauses(&mut fixture, &[1, 2, 3, 4, 5], 30);
         assert!(result.fallback_percent <= 5 && result.max_latency_ms <= 300, "{result:?}");
     });
+}
+
+/// Reports `core_wait` to every node, as its driver does every 50 ms.
+fn report_core_wait(cluster: &mut Cluster, core_wait: Duration) {
+    for node_id in cluster.list_nodes() {
+        (0..16).for_each(|_| cluster.with_node(node_id, |node| node.record_core_wait(core_wait)));
+    }
+}
+
+/// A saturated scheduler delays a few processes at a time, so the others seem to be better signers.
+#[test]
+fn pauses_that_the_core_wait_explains_cause_no_hedge() {
+    run_with_each_seed(|mut fixture| {
+        report_core_wait(&mut fixture.cluster, SATURATED_CORE_WAIT);
+        let result = measure_pauses(&mut fixture, &[4, 5], 80);
+        assert!(result.hedge_count == 0 && result.fallback_percent <= 5, "{result:?}");
+        assert!(result.max_latency_ms <= 300, "{result:?}");
+    });
+}
+
+#[test]
+fn silent_holders_make_no_request_late_on_saturated_cores() {
+    for silent_count in [1, 2] {
+        let mut fixture = create_fixture(0);
+        report_core_wait(&mut fixture.cluster, SATURATED_CORE_WAIT);
+        FAULTY_NODES[..silent_count].iter().for_each(|id| fixture.cluster.pause_node(*id));
+        let result = measure_requests(&mut fixture, 1000, |_, _| {});
+        assert!(result.max_latency_ms <= 250, "{silent_count}: {result:?}");
+    }
+}
+
+/// Only a timely call on idle cores avoids a holder that its caller has found silent, but that answers.
+#[test]
+fn hint_of_a_silent_node_causes_no_fallback_under_congestion_or_after_an_outage() {
+    for (age_ms, core_wait, expected_count) in
+        [(100, Duration::ZERO, 1), (100, SATURATED_CORE_WAIT, 0), (3000, Duration::ZERO, 0)]
+    {
+        let mut fixture = create_fixture(0);
+        report_core_wait(&mut fixture.cluster, core_wait);
+        let count_fallbacks =
+            |cluster: &_| count_attempts(cluster, |method, _| method == Method::EcdsaThree);
+        fixture.coordinator = NodeId(1);
+        fixture.sign_payload();
+        let earlier_count = count_fallbacks(&fixture.cluster);
+        let failed_nodes = [Some(FAULTY_NODES[0]), None];
+        let request = fixture.create_request();
+        let hint = AttemptHint { age_ms, failed_nodes, ..Default::default() };
+        let handle = fixture.start_hinted_request(request, hint);
+        fixture.wait_for_signature(handle);
+        let count = count_fallbacks(&fixture.cluster) - earlier_count;
+        assert_eq!(count, expected_count, "age_ms {age_ms}, core_wait {core_wait:?}");
+    }
 }
 
 #[test]

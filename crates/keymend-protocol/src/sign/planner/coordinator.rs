@@ -12,10 +12,12 @@ use super::attempt::{Attempt, Phase, find_longest, probe_holders};
 use super::controller::Slot;
 use super::decision::{Decision, PAIR_COUNT, RequestView, decide_attempt};
 use super::history::History;
-use super::selection::{Choice, Selection, has_quorum, has_silent_pair, scale_response_time};
+use super::selection::{
+    Choice, Selection, has_quorum, has_silent_pair, predict_core_delay, scale_response_time,
+};
 use super::window::Window;
 use crate::api::{
-    ErrorCode, Request, RequestError, Response, SignatureOutput, WaitList, WaitReason,
+    Call, ErrorCode, Request, RequestError, Response, SignatureOutput, WaitList, WaitReason,
 };
 use crate::attempts::Cause;
 use crate::decision::CallTime;
@@ -131,6 +133,21 @@ impl SigningCoordination {
     }
 }
 
+/// S5: returns the nodes that the caller has found silent, unless this node can do without that hint.
+///
+/// Such a node may have failed with its whole zone, and a timely call has no time to find that out.
+/// But congestion silences healthy nodes too, and a suspect rules out the cheap ECDSA protocol.
+fn list_hinted_suspects(context: &Context, call: &Call) -> Vec<NodeId> {
+    let now = context.get_now();
+    let (age, is_congested) = (call.get_age(now), predict_core_delay(context) > MAX_JITTER);
+    let is_refuted = |node_id: &NodeId| {
+        let health = context.peer_health.get(node_id).filter(|_| is_congested);
+        age >= context.limits.latency_target
+            || health.is_some_and(|health| health.has_message_within(now, age / 2))
+    };
+    call.hint.failed_nodes.into_iter().flatten().filter(|node_id| !is_refuted(node_id)).collect()
+}
+
 impl Planner {
     pub(super) fn start_coordination(
         &mut self,
@@ -144,8 +161,7 @@ impl Planner {
         let key_id =
             get_arguments(&request).expect("a target derives from signing arguments").key_id;
         let mut history = History::default();
-        // S5: a node may have fallen silent with its whole zone, and no time remains to find that out.
-        for node_id in requester.call.hint.failed_nodes.into_iter().flatten() {
+        for node_id in list_hinted_suspects(context, &requester.call) {
             if let Some(version) = context.find_signable(&key_id) {
                 history.suspect_zone(&context.cluster, version.record.holders, node_id);
                 history.has_culprit |= version.record.holders.contains(&node_id);
@@ -298,7 +314,7 @@ impl Planner {
         if let Some((peers, _)) = coordination.awaited.take_if(|(_, due_at)| now >= *due_at) {
             probe_holders(context, peers.iter().copied());
             peers.into_iter().for_each(|peer| {
-                coordination.history.get_or_insert_holder(peer).failure_score += 1
+                coordination.history.get_or_insert_holder(peer).preparation_score += 1
             });
         }
         let Some(best) = self.find_best_signers(context, coordination)? else { return Ok(None) };
@@ -368,6 +384,7 @@ impl Planner {
         let network_time = scale_response_time(best.method, usual_time);
         let congestion = self
             .measure_congestion(context, coordination)
+            .max(predict_core_delay(context))
             .max(best.duration.saturating_sub(network_time));
         let queueing = self.get_window(coordination).predict_queueing(best.method);
         RequestView {

@@ -30,7 +30,8 @@ pub(super) struct RequestView {
     pub(super) is_confirmed: bool,
     /// Whether the latest failure or stall has identified a faulty signer.
     pub(super) has_culprit: bool,
-    /// The failures and stalls that identified no signer. Two leave no better guess than any other.
+    /// The failures and stalls that identified no signer. From 2 on, no quorum is more likely to
+    /// succeed than another, so the next attempt starts on all signer pairs.
     pub(super) unattributed_count: u32,
     /// The plan's [`Method::get_cost`].
     pub(super) cost: u32,

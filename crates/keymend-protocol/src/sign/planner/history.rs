@@ -16,12 +16,16 @@ pub(super) struct History {
     pub(super) has_culprit: bool,
     /// The failures and stalls that identified no signer.
     pub(super) unattributed_count: u32,
+    /// The attempts that a signer has refused because it lacked a setup or a session with another.
+    pub(super) unprepared_count: u32,
 }
 
 #[derive(Default)]
 pub(super) struct HolderHistory {
     /// Ranks the holder behind those with fewer. An identified failure adds 2, a shared one 1.
     pub(super) failure_score: u32,
+    /// Adds to `failure_score` for missing nonces or setups, which five holders do not need.
+    pub(super) preparation_score: u32,
     /// The holder's committed versions, if it has refused one.
     pub(super) versions: Option<Vec<RecordDigest>>,
     /// Why the holder is not asked again.
@@ -111,7 +115,8 @@ impl History {
                 format!("; nodes {} are not linked", join_ids(peers.iter().collect()))
             })
             .collect();
-        let suspects = self.holders.iter().filter(|(_, holder)| holder.failure_score > 0);
+        let suspects = (self.holders.iter())
+            .filter(|(_, holder)| holder.failure_score + holder.preparation_score > 0);
         let suspects = join_ids(suspects.map(|(node_id, _)| node_id).collect());
         if !suspects.is_empty() {
             text += &format!("; suspected nodes: {suspects}");

@@ -187,10 +187,10 @@ impl SigningCoordination {
         match reason {
             Refusal::NotLinked => return self.history.exclude_quorum(&attempt.peers),
             Refusal::PeerUnavailable => {
-                return attempt
-                    .peers
-                    .iter()
-                    .for_each(|peer| self.history.get_or_insert_holder(*peer).failure_score += 1);
+                self.history.unprepared_count += u32::from(attempt.find_pair().is_some());
+                return attempt.peers.iter().for_each(|peer| {
+                    self.history.get_or_insert_holder(*peer).preparation_score += 1
+                });
             }
             Refusal::CheckFailed => return self.suspect_signers(context, attempt),
             Refusal::Rejected(RequestError { code, .. }) => {
@@ -207,7 +207,10 @@ impl SigningCoordination {
             }
             Refusal::UnknownNonce => holder.failure_score += 1,
         }
-        let deadline = context.get_now() + REFUSAL_PENALTY;
-        context.get_health(sender).avoid_until(deadline);
+        // A refusal of five holders suspends only their set, and not the sender's other keys.
+        if attempt.find_pair().is_some() {
+            let deadline = context.get_now() + REFUSAL_PENALTY;
+            context.get_health(sender).avoid_until(deadline);
+        }
     }
 }

@@ -21,6 +21,11 @@ use crate::{Context, NodeId};
 const LOAD_JITTER_US: u64 = 2000;
 /// The expected wait for a repair or an ECDSA setup, besides the round trips.
 const PREPARATION_TIME: Duration = Duration::from_millis(200);
+/// One in this many requests prefers three ready holders to five, so that path is known to work.
+const THREE_HOLDER_INTERVAL: u64 = 1000;
+/// The slowest sessions exceed their round trips by about this many mean waits for a core. They take
+/// dozens of time slices, whose waits have a long tail. `journal/signing-congestion.md` has the data.
+const CORE_WAITS_PER_SESSION: u32 = 90;
 
 /// The terms of [`Plan::cost`]. Each outweighs the later ones.
 const REPETITION_COST: u32 = 1 << 24;
@@ -54,13 +59,14 @@ struct Candidate {
     node_id: NodeId,
     /// What its conduct adds to the cost of a plan.
     cost: u32,
+    /// What it adds besides as one of 3 signers. Five holders need no setup, and try a holder that
+    /// may lack the share, because its refusal costs less than their fallback.
+    pair_cost: u32,
     round_trip: Duration,
     response_time: Duration,
     usual_response_time: Duration,
     /// The expected wait for a repair, nonces or a setup, if 3 holders sign.
     preparation: Duration,
-    /// Whether it has all that an attempt of 3 holders needs, and is under no suspicion.
-    is_ready: bool,
     /// Whether an attempt with it would expedite an ECDSA setup during its recovery.
     is_rebuilding: bool,
     load: Duration,
@@ -82,6 +88,14 @@ pub(super) fn has_silent_pair(context: &Context, holders: &Holders) -> bool {
     let silent =
         holders.iter().filter(|holder| **holder != context.id && context.is_silent(**holder));
     silent.count() == HOLDER_COUNT - THRESHOLD
+}
+
+/// S6: returns the delay of a session that busy cores explain, and that no choice of signers avoids.
+///
+/// Response times cannot show it: a scheduler delays a few processes at a time, and each seems slow.
+pub(super) fn predict_core_delay(context: &Context) -> Duration {
+    let delay = context.get_core_wait() * CORE_WAITS_PER_SESSION;
+    delay.min(context.limits.latency_target / 2)
 }
 
 /// Returns the time that `method` takes if each round trip takes `response_time`.
@@ -109,10 +123,21 @@ impl Planner {
         let mut plans = Vec::with_capacity(8);
         let mut fallback = Selection::Impossible;
         for (version, rank) in entry.get_committed().zip(1..) {
-            let methods = self.schemes.list_methods(now, version, coordination.id);
+            let methods = self.schemes.list_methods(now, version);
             let method = *methods.last().expect("every scheme has a method for 3 signers");
             let (mut candidates, silent_count) =
                 self.list_candidates(context, version, method, coordination);
+            let version_cost = if Some(version.id) == preferred { 0 } else { VERSION_COST * rank };
+            if let [method @ Method::EcdsaFive, ..] = *methods
+                && coordination.attempt_count == history.unprepared_count
+                && candidates.len() == HOLDER_COUNT - 1
+                && candidates.iter().all(|candidate| candidate.cost == 0)
+                && !has_silent_pair(context, &version.record.holders)
+            {
+                let mut plan = plan_five_holders(context, &candidates, coordination.id);
+                plan.cost += version_cost;
+                plans.push(((version, method, None), plan));
+            }
             // R9: a setup costs as much as 10 signatures, so a hedge with one would add to its own cause.
             let other_count = candidates.iter().filter(|holder| !holder.is_rebuilding).count();
             if (THRESHOLD - 1..candidates.len()).contains(&other_count)
@@ -124,17 +149,6 @@ impl Planner {
             }
             if silent_count > 0 && candidates.len() + silent_count >= THRESHOLD - 1 {
                 fallback = Selection::Silent;
-            }
-            let version_cost = if Some(version.id) == preferred { 0 } else { VERSION_COST * rank };
-            if let [method @ Method::EcdsaFive, ..] = *methods
-                && coordination.attempt_count == 0
-                && candidates.len() == HOLDER_COUNT - 1
-                && candidates.iter().all(|candidate| candidate.cost == 0)
-                && !has_silent_pair(context, &version.record.holders)
-            {
-                let mut plan = plan_five_holders(context, &candidates);
-                plan.cost += version_cost;
-                plans.push(((version, method, None), plan));
             }
             for (offset, first) in candidates.iter().enumerate() {
                 for second in &candidates[offset + 1..] {
@@ -223,7 +237,7 @@ impl Planner {
             let condition = context.find_condition(node_id).map(|condition| {
                 (
                     condition.is_serving && condition.shares != ShareState::Recovering,
-                    !condition.faults.is_empty(),
+                    !condition.is_serving || !condition.faults.is_empty(),
                 )
             });
             let jitter = Duration::from_micros(context.rng.random_range(0..LOAD_JITTER_US));
@@ -242,19 +256,22 @@ impl Planner {
                     _ => 2 * round_trip + PREPARATION_TIME,
                 };
                 let delay = (response_time - round_trip).saturating_sub(MAX_JITTER / 2);
+                let is_ready =
+                    !health.is_suspected(now) && (method == Method::Frost || health.is_recovered);
                 candidates.push(Candidate {
                     node_id,
                     cost: FAILURE_COST * failure_score.min(1000)
                         + CONDUCT_COST
                             * 2
-                            * (u32::from(health.is_avoided(now))
-                                + 2 * u32::from(has_fault || !has_shares)),
+                            * (u32::from(health.is_avoided(now)) + 2 * u32::from(has_fault)),
+                    pair_cost: FAILURE_COST
+                        * holder.map_or(0, |holder| holder.preparation_score.min(1000))
+                        + CONDUCT_COST
+                            * (4 * u32::from(!has_shares && !has_fault) + u32::from(!is_ready)),
                     round_trip,
                     response_time,
                     usual_response_time: health.get_usual_response_time(),
                     preparation,
-                    is_ready: !health.is_suspected(now)
-                        && (method == Method::Frost || health.is_recovered),
                     is_rebuilding: !has_shares && !is_prepared && method == Method::EcdsaThree,
                     load: health.estimate_load(now) + silence + delay + preparation + jitter,
                 });
@@ -275,7 +292,10 @@ fn compute_lateness_cost(context: &Context, usual_duration: Duration) -> u32 {
     LATENESS_COST * u32::from(usual_duration >= context.limits.latency_target)
 }
 
-fn plan_five_holders(context: &Context, candidates: &[Candidate]) -> Plan {
+fn plan_five_holders(context: &Context, candidates: &[Candidate], signing_id: u64) -> Plan {
+    // Signing IDs have regular gaps, which Fibonacci hashing removes.
+    let hash = signing_id.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let is_sample = hash < u64::MAX / THREE_HOLDER_INTERVAL;
     let mut usual_times: [_; HOLDER_COUNT - 1] =
         std::array::from_fn(|offset| candidates[offset].usual_response_time);
     usual_times.sort_unstable();
@@ -284,8 +304,10 @@ fn plan_five_holders(context: &Context, candidates: &[Candidate]) -> Plan {
     let slowest = candidates.iter().map(|candidate| candidate.response_time).max();
     Plan {
         duration: scale_response_time(Method::EcdsaFive, slowest.unwrap_or_default())
+            .saturating_sub(predict_core_delay(context))
             .max(longest + second_longest),
-        cost: compute_lateness_cost(context, longest + second_longest),
+        cost: compute_lateness_cost(context, longest + second_longest)
+            + (Method::EcdsaThree.get_cost() + 1) * u32::from(is_sample),
         load: Duration::ZERO,
     }
 }
@@ -299,9 +321,8 @@ fn plan_pair(context: &Context, method: Method, first: &Candidate, second: &Cand
             + first.preparation.max(second.preparation),
         cost: method.get_cost()
             + compute_lateness_cost(context, scale_response_time(method, usual_time))
-            + first.cost
-            + second.cost
-            + CONDUCT_COST * (u32::from(!first.is_ready) + u32::from(!second.is_ready)),
+            + (first.cost + first.pair_cost)
+            + (second.cost + second.pair_cost),
         // The farther signer sets the latency. A near second signer only saves traffic between zones,
         // which is worth a little queueing there, but not an overload.
         load: far + near / 16 + first.load + second.load,

@@ -52,19 +52,11 @@ impl Method {
 }
 
 impl Schemes {
-    /// Returns the methods that can sign with `version` for the request `signing_id`, the preferred
-    /// one first. The last needs only 3 signers.
-    pub(crate) fn list_methods(
-        &self,
-        now: Instant,
-        version: &HeldVersion,
-        signing_id: u64,
-    ) -> &'static [Method] {
+    /// Returns the methods that can sign with `version`, the cheapest first. The last needs only 3 signers.
+    pub(crate) fn list_methods(&self, now: Instant, version: &HeldVersion) -> &'static [Method] {
         match version.record.descriptor.scheme {
             Scheme::Ed25519 | Scheme::Bip340 => &[Method::Frost],
-            Scheme::EcdsaSecp256k1
-                if self.five_holder.is_preferred(now, &version.record, signing_id) =>
-            {
+            Scheme::EcdsaSecp256k1 if self.five_holder.is_usable(now, &version.record) => {
                 &[Method::EcdsaFive, Method::EcdsaThree]
             }
             Scheme::EcdsaSecp256k1 => &[Method::EcdsaThree],

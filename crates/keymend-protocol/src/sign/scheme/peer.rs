@@ -75,6 +75,9 @@ impl Schemes {
             self.pacer.record_new_process(context.get_now());
             self.abort_sessions_with(context, peer_id);
         }
+        if context.links.get_cell_peers().contains(&peer_id) {
+            self.five_holder.handle_peer_connected(context, peer_id);
+        }
         is_new
     }
 

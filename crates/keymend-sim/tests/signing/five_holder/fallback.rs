@@ -90,6 +90,23 @@ fn blank_holder_rejoins_without_delaying_or_failing_an_attempt() {
     }
 }
 
+/// The request arrives before the seeds. No setup completes, or only the coordinator's do.
+#[test]
+fn request_that_waits_for_setups_uses_five_holders_when_their_seeds_arrive() {
+    for has_coordinator_setups in [false, true] {
+        let mut fixture = create_fixture();
+        let coordinator = fixture.coordinator;
+        fixture.set_interceptor(move |sender, recipient, message| {
+            !matches!(message, SignMessage::Setup { .. })
+                || (has_coordinator_setups && [sender, recipient].contains(&coordinator))
+        });
+        fixture.key.record.holders.into_iter().for_each(|id| fixture.cluster.restart_node(id));
+        fixture.cluster.run_for(Duration::from_millis(100));
+        let latency = fixture.sign_payload();
+        assert!(latency < Duration::from_secs(1), "{has_coordinator_setups}: {latency:?}");
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Misbehavior {
     WrongPoint,

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use keymend_crypto::ecdsa::five_holder::TripleSeed;
 use keymend_protocol::message::Message;
+use keymend_protocol::sign::SetupStep;
 use keymend_protocol::sign::five_holder::{SeedCursor, SeedUpdate};
 use keymend_protocol::{Limits, Priority};
 use keymend_sim::{FrameFaults, Verdict};
@@ -71,6 +72,28 @@ fn seeds_go_only_to_their_members_and_a_new_process_gets_new_ones() {
         assert_eq!((seeds.len(), fixture.list_seed_counts()), (6, [6; 5]));
         known.extend(seeds);
         fixture.assert_signer_count(5);
+    }
+}
+
+/// Node 1 owns 3 of the triples of node 5, and first gets 3 or 4 setup jobs of `job_time`.
+#[test]
+fn seed_distribution_waits_neither_for_a_tick_nor_for_setups() {
+    for job_time in [0, 100].map(Duration::from_millis) {
+        let Fixture { mut cluster, .. } = create_fixture();
+        cluster.restart_node(NodeId(5));
+        cluster.wait_until("node 5 has its links", |cluster| {
+            let peers = cluster.get_node(NodeId(5)).get_status().peers;
+            peers.iter().filter(|peer| peer.is_responsive).count() == 4
+        });
+        cluster.run_for(Duration::from_millis(50));
+        cluster.set_job_time(NodeId(1), job_time);
+        for sender in 2..=5 {
+            let step = Box::new(SetupStep::Request);
+            let message = SignMessage::Setup { generation: 1 << 40, is_urgent: true, step };
+            assert!(cluster.inject_message(NodeId(sender), NodeId(1), message));
+        }
+        cluster.run_for(Duration::from_millis(400) + job_time / 2);
+        assert_eq!(count_seeds(&cluster, 5), 6, "job_time {job_time:?}");
     }
 }
 

@@ -17,9 +17,6 @@ use crate::sign::signer::estimate_job_cost;
 use crate::sign::{AttemptId, SignMessage};
 use crate::{AuditEvent, Context, Instant, NodeId};
 
-/// One in this many requests uses three holders although five are up, so that path is known to work.
-const THREE_HOLDER_INTERVAL: u64 = 1000;
-
 /// An attempt that this node coordinates. Each array is in the order of `peers`.
 pub(super) struct FiveHolderAttempt {
     plan: AttemptPlan,
@@ -77,18 +74,9 @@ fn sort_holders(mut holders: Holders) -> Holders {
 }
 
 impl FiveHolderState {
-    /// Returns whether the request `signing_id` should use five holders, if all of them are up.
-    pub(in crate::sign) fn is_preferred(
-        &self,
-        now: Instant,
-        record: &KeyRecord,
-        signing_id: u64,
-    ) -> bool {
-        // Signing IDs have regular gaps, which Fibonacci hashing removes.
-        let hash = signing_id.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let holders = sort_holders(record.holders);
-        hash >= u64::MAX / THREE_HOLDER_INTERVAL
-            && !self.suspensions.is_suspended(now, &holders)
+    /// Returns whether the five holders of `record` can sign, if all of them are up.
+    pub(in crate::sign) fn is_usable(&self, now: Instant, record: &KeyRecord) -> bool {
+        !self.suspensions.is_suspended(now, &sort_holders(record.holders))
             && !self.seeds.refreshed_keys.contains_key(&record.key_id)
             && self.find_seed_ids(record).is_some()
     }

@@ -178,6 +178,10 @@ impl FiveHolderState {
         self.suspensions.remove_expired_entries(now);
     }
 
+    pub(super) fn handle_peer_connected(&mut self, context: &mut Context, peer_id: NodeId) {
+        self.seeds.request_cursor(context, peer_id);
+    }
+
     /// Ends the sessions with a peer that has lost its link, or has restarted.
     pub(super) fn handle_peer_lost(&mut self, context: &mut Context, peer_id: NodeId) {
         self.seeds.update_peer(context, peer_id);

@@ -24,7 +24,7 @@ use crate::entropy::Purpose;
 use crate::key::KeyRecord;
 use crate::sign::SigningTimer;
 use crate::sign::scheme::SchemeResult;
-use crate::{BootId, Context, EcdsaMode, IncarnationDigest, Instant, KeyId, NodeId, Priority};
+use crate::{BootId, Context, EcdsaMode, IncarnationDigest, Instant, KeyId, NodeId};
 
 /// The changes of this period share one update per subscriber, so the message count does not grow
 /// with the number of nodes that return together.
@@ -94,10 +94,7 @@ impl Seeds {
         }
         cell_peers.iter().for_each(|peer_id| self.update_peer(context, *peer_id));
         for node_id in cell_peers.into_iter().chain([context.id]) {
-            // A question follows the update in its queue, so a slow link causes no repetition.
-            if self.publisher.needs_cursor(node_id) && context.is_responsive(node_id) {
-                self.send_cursor(context, node_id, true);
-            }
+            self.request_cursor(context, node_id);
             let retired = self.table.list_retired_seeds(node_id);
             if !retired.is_empty() && context.is_responsive(node_id) {
                 context.send_message(node_id, FiveHolderMessage::SeedRetirement(retired));
@@ -105,6 +102,16 @@ impl Seeds {
         }
         if !self.has_timer {
             self.publish_changes(context);
+        }
+    }
+
+    /// Subscribes to `node_id` and asks for its cursor, if that is missing.
+    ///
+    /// The question follows the update in its queue, so a slow link causes no repetition.
+    pub(super) fn request_cursor(&mut self, context: &mut Context, node_id: NodeId) {
+        if self.is_active && self.publisher.needs_cursor(node_id) && context.is_responsive(node_id)
+        {
+            self.send_cursor(context, node_id, true);
         }
     }
 
@@ -286,10 +293,12 @@ impl Seeds {
         }
         self.has_job = true;
         let entropy = context.entropy.clone();
-        context.start_job(Priority::Background, move || {
+        // R9: it takes about 1 ms, and ends the use of three holders. As a background job, it would
+        // wait for seconds behind the repairs and the setups that their use causes.
+        context.start_pool_job(move || {
             let mut rng = entropy.create_generator(Purpose::TripleSeeds);
             let seeds = triples.into_iter().map(|triple| NewSeed::generate(triple, &mut rng));
-            SchemeResult::FiveHolder(FiveHolderResult::Seeds(seeds.collect()))
+            SchemeResult::FiveHolder(FiveHolderResult::Seeds(seeds.collect())).into()
         });
     }
 }
