@@ -43,11 +43,15 @@ fn check_logs_after_power_loss(audit_settings: &str, sync_delay_ms: u32, rate: u
     let output = harness.current_dir(&directory).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     let read_file = |name: &str| fs::read(directory.path().join(name)).unwrap();
-    let has_replayed = |node_id| {
-        let log = String::from_utf8(read_file(&format!("logs/node-{node_id}.log"))).unwrap();
-        log.contains("in the ring of an earlier process")
+    let count_nodes_with_message = |message: &str| {
+        let logs = (1..=5).map(|node_id| read_file(&format!("logs/node-{node_id}.log")));
+        logs.filter(|log| String::from_utf8_lossy(log).contains(message)).count()
     };
-    assert!((1..=5).any(has_replayed), "no ring was replayed");
+    let replay_count = count_nodes_with_message("in the ring of an earlier process");
+    assert!(replay_count > 0, "no ring was replayed");
+    // D3: without CPU, a sync can exceed its timeout. That explains a failure, and excuses none.
+    let bypass_count = count_nodes_with_message("signing ahead of a slow audit log");
+    let cause = format!("{bypass_count} nodes have signed ahead of their logs");
 
     let mut paths = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
     let cluster_path = paths.find(|path| path.join("cluster").exists()).unwrap().join("cluster");
@@ -64,18 +68,18 @@ fn check_logs_after_power_loss(audit_settings: &str, sync_delay_ms: u32, rate: u
 
     let history = read_file("history.jsonl");
     let items = Vec::from_iter(parse_lines(&history).filter(|item| item["signature"].is_string()));
-    let schemes = BTreeSet::from_iter(items.iter().map(|item| item["scheme"].to_string()));
-    assert!(items.len() > 400 && schemes.len() == 3, "{} items of {schemes:?}", items.len());
-    for item in items {
+    for item in &items {
         let [start_ms, end_ms] =
             ["scheduled_ms", "finished_ms"].map(|name| item[name].as_f64().unwrap());
         // The last process may not have covered its own events with a checkpoint yet.
         let min_log_count = if end_ms < 6500.0 { 3 } else { 0 };
         let log_count = log_counts.get(&item["message"].to_string());
-        assert!(log_count >= Some(&min_log_count), "{log_count:?} logs have {item}");
+        assert!(log_count >= Some(&min_log_count), "{log_count:?} logs have {item}; {cause}");
         let has_waited = end_ms - start_ms >= sync_delay_ms.into();
-        assert!(start_ms < 100.0 || has_waited, "{item} preceded its sync");
+        assert!(start_ms < 100.0 || has_waited, "{item} preceded its sync; {cause}");
     }
+    let schemes = BTreeSet::from_iter(items.iter().map(|item| item["scheme"].to_string()));
+    assert!(items.len() > 400 && schemes.len() == 3, "{} items of {schemes:?}", items.len());
 }
 
 #[test]
