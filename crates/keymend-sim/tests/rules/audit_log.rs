@@ -180,14 +180,22 @@ fn holder_with_an_exhausted_quota_joins_no_dealing_and_says_so() {
 /// S6: a whole batch can be admitted before its first event is counted.
 #[test]
 fn client_that_exhausts_its_quota_after_admission_adds_no_event() {
+    // The first 20 events are the coordinator's authorizations.
+    for allowed_count in [1, 30] {
+        check_events_after_exhaustion(allowed_count);
+    }
+}
+
+fn check_events_after_exhaustion(allowed_count: usize) {
     let (mut cluster, key, _, holders) = start_with_key(5);
+    holders.into_iter().for_each(|holder| cluster.set_job_time(holder, SECOND / 1000));
     let account = AuditAccount::Client(cluster.get_client_key().get_public_key());
     let handles = [(); 20].map(|()| cluster.send_sign_request(holders[0], &key));
     let count_client_events = |cluster: &Cluster| {
         let events = holders.iter().flat_map(|holder| cluster.get_audit_events(*holder));
         events.filter(|event| event.get_account() == Some(account)).count()
     };
-    cluster.wait_until("the first event", |cluster| count_client_events(cluster) > 0);
+    cluster.wait_until("the quota is used", |cluster| count_client_events(cluster) >= allowed_count);
     for holder in holders {
         cluster.with_node(holder, |node| node.set_exhausted_audit_accounts([account].into()));
     }
@@ -195,7 +203,7 @@ fn client_that_exhausts_its_quota_after_admission_adds_no_event() {
     for handle in handles {
         cluster.wait_for_reply(handle);
     }
-    assert_eq!(count_client_events(&cluster), event_count);
+    assert_eq!(count_client_events(&cluster), event_count, "allowed_count {allowed_count}");
 }
 
 /// Makes node 1 announce a checkpoint with `sequence`, and runs for 1 s.

@@ -45,9 +45,11 @@ fn inventory_of_a_blank_peer_does_not_count_once_that_peer_completes() {
     let (mut cluster, _, key_id, [node, peer, ..]) = start_with_key(5);
     let drop_pages = |cluster: &mut Cluster, recipients: Vec<NodeId>| {
         drop_messages(cluster, move |sender, recipient, message| {
-            matches!(message, Message::Reconcile(ReconcileMessage::Page(_)) | Message::Repair(_))
+            // A row of the catalog would show the key too.
+            matches!(message, Message::Catalog(_))
+                || (matches!(message, Message::Reconcile(ReconcileMessage::Page(_)) | Message::Repair(_))
                 && recipients.contains(&recipient)
-                && ![node, peer].contains(&sender)
+                && ![node, peer].contains(&sender))
         })
     };
     drop_pages(&mut cluster, vec![node, peer]);
@@ -290,7 +292,7 @@ fn completion_before_the_adoption_of_a_layout_does_not_count() {
 /// The adopted drain adds no peer. With a delay, the peers repeat their claims before they have the adoption.
 #[test]
 fn completion_before_the_adoption_of_a_drain_does_not_count() {
-    for delay in [std::time::Duration::ZERO, SECOND * 3 / 2] {
+    for delay in [std::time::Duration::ZERO, SECOND * 3 / 2, 5 * SECOND] {
         let mut cluster = Cluster::with_node_count(10);
         let silent = [3, 4, 5].map(NodeId);
         let rotation = cluster.propose_rotation();

@@ -114,7 +114,14 @@ fn stalled_disk_is_announced_until_its_writes_finish() {
 
 #[test]
 fn node_with_a_stalled_audit_log_signs_only_when_it_is_needed() {
-    let (mut cluster, key, _, holders @ [coordinator, _, _, stalled @ ..]) = start_with_key(5);
+    for stalled_indexes in [[1, 2], [3, 4]] {
+        check_signers_with_stalled_audit_logs(stalled_indexes);
+    }
+}
+
+fn check_signers_with_stalled_audit_logs(stalled_indexes: [usize; 2]) {
+    let (mut cluster, key, _, holders @ [coordinator, ..]) = start_with_key(5);
+    let stalled = stalled_indexes.map(|index| holders[index]);
     let count_signatures = |cluster: &Cluster| {
         let events = stalled.iter().flat_map(|node_id| cluster.get_audit_events(*node_id));
         events.filter(|event| matches!(event, AuditEvent::Signed { .. })).count()

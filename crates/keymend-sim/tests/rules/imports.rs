@@ -7,7 +7,7 @@ use keymend_crypto::transfer::DEALING_LENGTH;
 use keymend_crypto::{Scheme, SecretScalar};
 use keymend_protocol::api::{ErrorCode, KeyState, Operation, Request, RequestError};
 use keymend_protocol::cluster::{Grant, KeyStatus, Permission};
-use keymend_protocol::deal::DealMessage;
+use keymend_protocol::deal::{DealMessage, Plan};
 use keymend_protocol::key::{CertifiedRecord, KeyAttributes, KeyDescriptor, Stage};
 use keymend_protocol::settle::Step;
 use keymend_protocol::transfer::{
@@ -58,12 +58,16 @@ fn list_digests(cluster: &Cluster, key_id: KeyId) -> Vec<[u8; 32]> {
 
 /// A corrupt coordinator sends `request` to the holders. Returns whether any prepares a version.
 fn is_request_prepared(cluster: &mut Cluster, key_id: KeyId, request: &Request) -> bool {
+    let plan = create_plan(cluster, request, 0);
+    is_plan_prepared(cluster, key_id, &plan)
+}
+
+fn is_plan_prepared(cluster: &mut Cluster, key_id: KeyId, plan: &Arc<Plan>) -> bool {
     let (holders, earlier) = (cluster.get_holders(key_id), list_digests(cluster, key_id));
     let placement = cluster.get_cluster_state().get_newest_layout().unwrap();
     let mut cell =
         placement.select_cell(key_id.get_seed()).members.iter().map(|member| member.node_id);
     let coordinator = cell.find(|node_id| !holders.contains(node_id)).unwrap();
-    let plan = create_plan(cluster, request, 0);
     for holder in holders {
         assert!(cluster.inject_message(coordinator, holder, DealMessage::Start(plan.clone())));
     }
@@ -343,8 +347,9 @@ fn replayed_plan_never_gives_the_same_version_again() {
     let (mut cluster, source) = start_with_source(Scheme::Ed25519);
     let arguments = open_and_deal(&mut cluster, &source);
     let request = cluster.create_request(Operation::ImportKey(arguments.into()));
+    let plan = create_plan(&cluster, &request, 0);
     for _ in 0..2 {
-        assert!(is_request_prepared(&mut cluster, source.entry.key_id, &request));
+        assert!(is_plan_prepared(&mut cluster, source.entry.key_id, &plan));
     }
 }
 

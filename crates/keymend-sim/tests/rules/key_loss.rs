@@ -126,6 +126,8 @@ impl Adversary {
                     Some(sender) != lost || !is_audible(message)
                 }
                 Message::Reconcile(_) => Some(recipient) == lost && sender != waiting,
+                // A row would show the newest version too.
+                Message::Catalog(_) => true,
                 _ => get_step(message).is_some(),
             });
         };

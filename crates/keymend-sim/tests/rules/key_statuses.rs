@@ -4,7 +4,7 @@ use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, InspectFilter, KeyPresence, KeyState, Operation, Response};
 use keymend_protocol::cluster::{KeyStatus, SignedChange};
 use keymend_protocol::key::EffectiveStatus::{self, Enabled, Unrecoverable};
-use keymend_protocol::key::Stage;
+use keymend_protocol::key::{KeyDetails, Stage};
 use keymend_protocol::list::{Holding, ListMessage};
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
@@ -930,4 +930,15 @@ fn replacement_beside_three_restored_holders_omits_no_key() {
     let [key_count, last_key_count] = count_keys_while_a_zone_returns(true);
     assert!(matches!(key_count, Err(_) | Ok(90)), "key_count {key_count:?}");
     assert_eq!(last_key_count, Ok(90));
+}
+
+/// T6: the sender can enforce an omitted change, which the client's cluster state lacks.
+#[test]
+fn client_keeps_a_restrictive_status_that_its_cluster_state_lacks() {
+    let (cluster, key, ..) = start_with_key(5);
+    let mut details = KeyDetails::new(key, cluster.get_cluster_state(), false);
+    for status in [Enabled, EffectiveStatus::Disabled, EffectiveStatus::Frozen] {
+        details.status = status;
+        assert_eq!(details.resolve_status(cluster.get_cluster_state()).status, status);
+    }
 }

@@ -188,6 +188,8 @@ fn replacement_recovers_after_a_layout_with_keys_is_lifted() {
     let adoptions: Vec<_> = omitted.map(|(_, change)| change.propose_adoption().unwrap()).collect();
     cluster.lift_omitted_changes();
     cluster.run_for(2 * SECOND);
+    // The rows of the catalog would show the moved keys too.
+    drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Catalog(_)));
     cluster.replace_node(REQUESTER);
     cluster.run_for(30 * SECOND);
     assert_eq!(count_unrepaired(&cluster, &unmoved), 0);

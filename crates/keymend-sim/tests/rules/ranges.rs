@@ -380,7 +380,9 @@ fn pull_lists_only_the_differing_parts_of_large_buckets() {
     assert_eq!((recovery.is_complete, recovery.repaired), (true, lost_keys.len()));
     assert_eq!(list_all_shares(&rebuild.cluster), rebuild.shares);
     let listed_count = listed_counts.borrow().iter().sum::<usize>() / 4;
-    assert!(listed_count < 3 * lost_keys.len(), "each peer has listed {listed_count} keys");
+    // Without the lower bound, the rows of the catalog would make up for an omitted part.
+    let expected_counts = lost_keys.len()..3 * lost_keys.len();
+    assert!(expected_counts.contains(&listed_count), "each peer has listed {listed_count} keys");
 }
 
 /// R9: a loaded node holds back each background frame for up to 30 ms, whatever the window is.

@@ -190,6 +190,11 @@ fn one_silent_peer_does_not_keep_blank_nodes_waiting_for_each_other() {
     cluster.destroy_node(NodeId(5));
     cluster.list_running_nodes().into_iter().for_each(|node_id| cluster.restart_node(node_id));
     cluster.wait_until_ready();
+    cluster.list_running_nodes().into_iter().for_each(|node_id| cluster.replace_node(node_id));
+    cluster.wait_until("all recoveries are complete", |cluster| {
+        let node_ids = cluster.list_running_nodes();
+        node_ids.into_iter().all(|node_id| get_recovery(cluster, node_id).is_complete)
+    });
 }
 
 /// V3, L4

@@ -59,10 +59,20 @@ fn two_lying_holders_cannot_change_the_result() {
         Box::new(move || Answer::Served(Ok(Response::Signature(other_signature.clone().into())))),
     ];
     for create_lie in lies {
-        edit_answers(&mut cluster, holders[..2].to_vec(), move |answer| *answer = create_lie());
+        // Each request gets its first 2 answers from the liars, whichever holders it asks.
+        let lie_count = Rc::new(Cell::new(0));
+        let hook_count = lie_count.clone();
+        edit_answers(&mut cluster, holders.to_vec(), move |answer| {
+            if hook_count.get() < 2 {
+                hook_count.set(hook_count.get() + 1);
+                *answer = create_lie();
+            }
+        });
         for _ in 0..20 {
             assert_eq!(cluster.get_key(entry_node, key_id).unwrap().record, key.record);
+            assert_eq!(lie_count.take(), 2);
             cluster.sign_with_key(entry_node, &key).unwrap();
+            assert_eq!(lie_count.take(), 2);
         }
     }
 }

@@ -317,3 +317,15 @@ fn former_holder_whose_approval_is_omitted_can_still_have_a_share() {
     let state = cluster.get_cluster_state();
     assert_eq!(state.list_possible_former_holders(&key_id, &[].into()), old_holders.into());
 }
+
+/// T3: 3 votes would make an erasure certificate.
+#[test]
+fn starting_holders_in_a_minority_erase_no_destroyed_key() {
+    let (mut cluster, _, key_id, holders) = start_with_key(12);
+    restart_in_partition(&mut cluster, &holders);
+    destroy_key(&mut cluster, key_id);
+    cluster.run_for(10 * SECOND);
+    for holder in holders {
+        assert_eq!(list_shares(&cluster, holder, key_id).len(), 1, "node_id {holder}");
+    }
+}
