@@ -37,7 +37,7 @@ mod tests {
     use keymend_crypto::identity::SigningKey;
     use keymend_types::KeyId;
     use keymend_types::cluster::{
-        Cell, Freeze, FreezeTarget, KeyStatus, Layout, Member, OperatorSet, Record,
+        Cell, Freeze, FreezeTarget, KeyStatus, Layout, Member, NodeRecord, OperatorSet, Record,
     };
 
     use super::*;
@@ -55,13 +55,23 @@ mod tests {
             Cell { cell_id, members: members.collect(), weight: None }
         };
         let layout = Record::Layout(Layout { number: 1, cells: [0, 1].map(create_cell).into() });
-        let [layout, disabling, move_rate] = [
+        // Without a node, any freeze exceeds the limit of its operator.
+        let node = Record::Node(NodeRecord {
+            node_id: NodeId(1),
+            sequence: 1,
+            removed: false,
+            zone: "1".into(),
+            peer_address: "node-1:1".into(),
+            api_address: "node-1:2".into(),
+        });
+        let [node, layout, disabling, move_rate] = [
+            node,
             layout,
             state.propose_key_status(KeyId::MIN, KeyStatus::Disabled),
             state.propose_move_rate(1),
         ]
         .map(|record| state.sign_change(&state.propose_records(vec![record]), &keys[..1], 0));
-        assert_eq!(state.merge_changes(&[layout]).refused, []);
+        assert_eq!(state.merge_changes(&[node, layout]).refused, []);
         let [retired_freeze, current_freeze] = keys.each_ref().map(|key| {
             let (target, operator) = (FreezeTarget::Backup, key.get_public_key());
             let freeze = Freeze { target, operator, frozen_at_ms: 0, reason: String::new() };

@@ -195,7 +195,8 @@ fn check_events_after_exhaustion(allowed_count: usize) {
         let events = holders.iter().flat_map(|holder| cluster.get_audit_events(*holder));
         events.filter(|event| event.get_account() == Some(account)).count()
     };
-    cluster.wait_until("the quota is used", |cluster| count_client_events(cluster) >= allowed_count);
+    cluster
+        .wait_until("the quota is used", |cluster| count_client_events(cluster) >= allowed_count);
     for holder in holders {
         cluster.with_node(holder, |node| node.set_exhausted_audit_accounts([account].into()));
     }

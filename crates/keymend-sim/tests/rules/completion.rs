@@ -47,9 +47,11 @@ fn inventory_of_a_blank_peer_does_not_count_once_that_peer_completes() {
         drop_messages(cluster, move |sender, recipient, message| {
             // A row of the catalog would show the key too.
             matches!(message, Message::Catalog(_))
-                || (matches!(message, Message::Reconcile(ReconcileMessage::Page(_)) | Message::Repair(_))
-                && recipients.contains(&recipient)
-                && ![node, peer].contains(&sender))
+                || (matches!(
+                    message,
+                    Message::Reconcile(ReconcileMessage::Page(_)) | Message::Repair(_)
+                ) && recipients.contains(&recipient)
+                    && ![node, peer].contains(&sender))
         })
     };
     drop_pages(&mut cluster, vec![node, peer]);
@@ -57,7 +59,21 @@ fn inventory_of_a_blank_peer_does_not_count_once_that_peer_completes() {
     cluster.wait_until("the peer is heard", |cluster| {
         get_recovery(cluster, node).unheard_peers.len() == 3
     });
-    drop_pages(&mut cluster, vec![node]);
+    // Three responsive holders would delay the completion by themselves.
+    let isolate_nodes = |cluster: &mut Cluster, is_peer_blank: bool| {
+        drop_messages(cluster, move |sender, recipient, message| {
+            let is_key_data = matches!(
+                message,
+                Message::Reconcile(ReconcileMessage::Page(_)) | Message::Repair(_)
+            );
+            matches!(message, Message::Catalog(_))
+                || (sender != peer && recipient == node)
+                || (sender != node && recipient == peer && is_peer_blank && is_key_data)
+        })
+    };
+    isolate_nodes(&mut cluster, true);
+    cluster.run_for(5 * SECOND);
+    isolate_nodes(&mut cluster, false);
     assert!(!cluster.run_until(10 * SECOND, |cluster| get_recovery(cluster, node).is_complete));
     assert!(get_recovery(&cluster, peer).is_complete);
     assert_eq!(list_versions(&cluster, node, key_id), []);

@@ -328,7 +328,7 @@ fn measure_rebuild_beside_setups(scheme: Scheme, node_id: NodeId) -> (Duration, 
 #[test]
 fn setup_steps_are_repeated_less_often_on_a_slow_link() {
     let (_, step_count) = measure_rebuild_beside_setups(Scheme::EcdsaSecp256k1, SLOW_NODE);
-    assert!(step_count <= 3 * 4, "step_count {step_count}");
+    assert!(step_count <= 10, "step_count {step_count}");
 }
 
 /// The lowest node initiates all its setups, and the highest none.
