@@ -360,6 +360,27 @@ fn restarted_pass_repeats_its_first_part_only_if_that_has_many_holes() {
     }
 }
 
+/// The queries would only wait behind the pages.
+#[test]
+fn repaired_keys_are_not_queried_before_any_page_has_arrived() {
+    let mut rebuild = Rebuild::with_node_count(5, 100);
+    let query_count = Rc::new(RefCell::new(0));
+    let hook_count = query_count.clone();
+    drop_messages(&mut rebuild.cluster, move |sender, recipient, message| match message {
+        Message::Reconcile(ReconcileMessage::Query { .. }) if sender == REQUESTER => {
+            *hook_count.borrow_mut() += 1;
+            false
+        }
+        Message::Reconcile(ReconcileMessage::Page(_)) | Message::Catalog(_) => {
+            recipient == REQUESTER
+        }
+        _ => false,
+    });
+    rebuild.cluster.replace_node(REQUESTER);
+    rebuild.cluster.run_for(10 * SECOND);
+    assert_eq!((list_all_shares(&rebuild.cluster), query_count.take()), (rebuild.shares, 0));
+}
+
 /// A bucket has about 12 keys here, and a part 1.
 #[test]
 fn pull_lists_only_the_differing_parts_of_large_buckets() {
