@@ -76,6 +76,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checks that could not fail](power-loss.md)
 - [Secrets in the memory of the process](process-memory.md)
 - [The independent check of the promises](promise-check.md)
+- [The promises that safety fixes had weakened](weakened-promises.md)
 - [The Python SDK as a binding](python-binding.md)
 - [Rebuilding by ranges of keys](range-repair.md)
 - [The CPU cost of a rebuild](rebuild-cost.md)
@@ -86,6 +87,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Named keys from retired layouts](retired-names.md)
 - [The simulator's changed tests and exceptions](review-of-changed-simulator-tests.md)
 - [Review of the tests that changed between 42ad64d7 and 00e46ed1](review-of-changed-tests.md)
+- [Review of the tests that changed between 00e46ed1 and a7b795db](review-of-last-changed-tests.md)
 - [Model review of five-holder ECDSA, the VOLE pool and the base-16 VOLE](review-of-compact-ecdsa.md)
 - [Model review of the fixes: dealing and secrets](review-of-fixes-dealing.md)
 - [Model review of the fixes: operator changes and clients](review-of-fixes-governance.md)
