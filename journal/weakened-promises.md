@@ -33,7 +33,7 @@ A restore of 3 or more holders of a key still causes a dealing (V7, K6). That ex
 | A dead node's retirement can need `--accept-key-loss` | [Restored holders remove the only node with a key](bugs/restored-holders-permitted-a-retirement.md) | `four_restored_holders_permit_no_retirement_of_the_silent_fifth` |
 | A co-signed, disabled or frozen key signs no challenge after its import | The importing client could sign with a key that a policy or the operators restrict (T9). `import run` counts those keys in its report | `two_corrupt_holders_and_a_stolen_credential_cannot_sign_without_the_cosigners` |
 | A restart of most nodes loses the waiting time since the last export | Only a wall clock spans a restart, and [a wrong one ends the wait at once](bugs/clocks-shortened-the-backup-wait.md) | `wrong_clocks_do_not_shorten_the_wait` |
-| `audit query` needs `--since` after a retention | It exits with 0 for a period whose files are deleted | `query_reports_the_absent_logs_of_three_replaced_nodes` |
+| `audit query` needs `--since` after a retention | It exits with 0 for a period whose files are deleted | `query_reports_the_files_that_no_directory_has` |
 
 ## Neither restored nor needed for safety
 
