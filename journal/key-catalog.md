@@ -112,12 +112,34 @@ Not measured: 48 nodes under signing load with creations, and a large rebuild ag
 | 1 of 28,000 seeds: a corrupt node in a bare majority left about 200 empty prefixes in a background pass, which took a second each | The step after an empty prefix follows at once |
 | Another: the disks of 3 holders were full when they wrote their row. "A pass finds it again" was wrong, because no 3 nodes had it | A failed write causes another scan of the node's entries. The first guess, a slow pass with tiny pages, was a separate bug |
 
-## A round with 10 million rows is bound by its round trips
+## A round with 10 million rows was bound by its round trips
 
-On 48 machines 30 ms apart, with 200 creations/s, 4 replacements and a restarted node had not finished their rounds after 5 minutes, and listings failed. This is open. The cause is from reading and calculation, not from a profile.
+On 48 machines 30 ms apart, with 200 creations/s, 4 replacements and a restarted node had not finished their rounds after 5 minutes, and listings failed.
 
-A pass has one open step. A copy needs 20,000 pages of 512 rows, each with a fetch and a vote: 20 minutes at 30 ms. A restarted node lacks about 1,000 scattered rows. Each is split down
-to 16 rows, which takes about 5 steps of 30 to 80 ms, so 150 to 400 s in all. Rows whose announcements are under way add further differences.
+A pass had one open step. A copy needs 25,000 pages, each with a fetch and a vote: 27 minutes at 30 ms. A restarted node lacks about 1,000 scattered rows, each of which takes about 5 steps.
+Reading showed a second cause. A peer that had once missed a step was no source of pages for the rest of the pass. A long pass therefore ran out of sources, and then every peer sent every page.
 
-Each step decides from its own answers (K3), so steps for disjoint prefixes could be open at once. With 32 of them, the copy would need about 40 s of round trips, and the restart 5 to 13 s.
-A peer now answers one request per node at a time, so both sides must change.
+| Change | Before; after, in the simulator: 9 nodes 30 ms apart, 25,000 rows in pages of 32 |
+|---|---|
+| A round has up to 32 open steps, and a peer answers that many requests of one node in a job | A copy takes 63.9 s; 2.3 s |
+| A peer is late only until its next timely answer. Only an unanswered fetch excludes a source | With 1% of the answers delayed and two cuts, 4.3 rows arrive per row; 1.02 |
+| A page's decision tests each set of reporters once, instead of once per row | Not measured |
+
+With real processes on 16 Ice Lake cores, 30 ms between zones, 500 signatures/s and the files in tmpfs. The rows beyond the 24,000 keys named an unknown layout. Each row is one run, without LTO; the earlier code was not run:
+
+| Nodes; rows; creations/s | A replacement is checked after | A node that was down for 5 s | Late signatures |
+|---|---|---|---|
+| 12; 10 million; 200 | 61 s | 10.5 s, of which 4.0 are its start and scan | 0 of 49,651 |
+| 48; 2.5 million; 100 | Not after the run's 33 s. The throttle held it at 6 to 15 steps for 20 s | 7.3 s | 0 of 17,212 |
+
+The copy is still bound by its round trips: 53,000 steps of 33 ms, 32 at a time, take 55 s. Its catalog thread used about half a core, so twice the steps would about halve it.
+
+| Option | Verdict |
+|---|---|
+| Concurrent steps in every urgent pass | Not built. After a zone returns, all nodes of the cell make one, so each would get 47 times the requests. Nothing waits for those passes |
+| A fixed number of open steps | Not built. It overruns a slow link, and the rounds after a restart of all nodes already take cores from signing. A window of rows and the throttle bound it |
+| Only the rows that are placed on the node, first | Not built; see the options above |
+
+**Argument (K3).** A step still decides only from the answers to its own request, which goes out at one instant on the existing links. Nothing in that depends on other steps.
+The planned and open steps cover disjoint sets of keys. A step that succeeds decides its keys or hands them to further steps, and one that fails replaces every planned and open step within its prefix by a summary of that prefix.
+So each key is always decided or covered. The round ends only when no step is planned or open and every decision's job has returned. A pass that is abandoned forgets its jobs too.

@@ -119,12 +119,40 @@ In one run on 48 machines ([figures](../docs/reference/scaling.md#a-million-shar
 | 14 to 35 | 27 to 84 MB | 1.2 to 1.9 |
 | 36 to 53 | 2 to 20 MB; the frames rise from 2,000 to 42,000 | 1.2 to 1.6 |
 
-It received about 2.1 GB instead of 1.25. There is no profile, so the cause is a guess from these figures and the code. After a cut, helpers return one by one. Each range with
-another set of absent helpers opens a gap of its own, and each gap becomes one span per returning helper: thousands of spans of a few keys, each with a request to all 47.
-`Plan::find_next_index` and `advance_range_pass` visit every span for each range, so the event loop's work is quadratic. That fits one busy core at a low rate, which rises as the list drains.
+It received about 2.1 GB instead of 1.25. The guess was that the event loop's work is quadratic in thousands of spans. **The spans were the cause, but through the ranges that they need,** which a simulator without CPU time shows too.
 
-The runs with 6 nodes have too few helpers to show it, and the one with 48 had a tenth of the keys and shorter cuts. Next: reproduce it in the simulator with 48 nodes, by counting
-range requests; give the holders that return together one span; merge the gaps of adjacent ranges whatever their absent sets; and index the spans.
+The simulation had 48 nodes in zones 30 ms apart, and 8,000 shares in ranges of 4 keys: the 2,000 ranges of a million shares. Each job of the replacement took 15 ms, which gives 7.9 s without a fault.
+A frame that was sent during a cut arrived with TCP's first retransmission after it, at 1, 3, 7, 15 or more times a timeout of 230 to 270 ms. This model never replaces a silent link, so it overstates the outage.
+
+Three cuts of 1.5 s cost nothing but their time: the third retransmission, at 1.6 to 1.9 s, gets through. **A slightly longer cut loses it on some links,** and the fourth falls into the next cut. Those links return one by one, up to 14 s after the first cut.
+The scaled scenario has neither such cuts nor enough helpers. A *scan* below is the sum of the ranges' widths, so one reading of every helper's store. Each row is one run, before and after the change:
+
+| Cut; period, s | Seconds | Ranges | Scans | Keys received per share |
+|---|---|---|---|---|
+| 1.5; 3.0 | 14.0; 14.0 | 1,982; 1,982 | 1.0; 1.0 | 1.00; 1.00 |
+| 1.65; 3.2 | 34.8; 22.7 | 5,519; 2,180 | 19.3; 2.9 | 1.26; 1.03 |
+| 1.7; 3.0 | 33.6; 22.3 | 5,092; 2,216 | 17.5; 2.9 | 1.21; 1.03 |
+| 1.7; 4.0 | 18.5; 17.7 | 2,274; 2,009 | 1.4; 1.0 | 1.02; 1.01 |
+| 1.75; 3.5 | 42.1; 24.3 | 7,438; 2,612 | 23.5; 3.9 | 1.54; 1.03 |
+| 1.8; 3.7 | 27.4; 24.1 | 4,198; 2,220 | 6.5; 2.9 | 1.07; 1.03 |
+
+The old runs end like the real one, with thousands of nearly empty ranges. Single repairs were at most 10 keys, so that guess was wrong too. The three changes were not measured separately:
+
+| Cause | Change |
+|---|---|
+| A range could only name one holder that its keys must have. So a gap with 15 absent holders needed 14 spans, each as wide as the gap | A range can name sets of which two nodes must hold the key. That is exactly a gap, so one span serves all holders that have returned when its ranges are requested |
+| A gap forgot which keys its range had selected, so gaps overlapped | It keeps that selection |
+| Each newly silent peer split the rest of the plan for good, which cost one more scan even after it had returned | The plan divides a span only as it requests it |
+
+| Option | Verdict |
+|---|---|
+| Index the spans | Not built: it leaves the ranges |
+| Keep the message, and fetch every key of the returned holders again | Not built: by calculation it repeats 43% of the keys with 12 absent holders |
+| Wait for all helpers after a cut | Not built: one dead peer would cost a timeout after each cut |
+
+In the slow rows, the pass now idles until the last links return at second 17, and then needs 5 to 7 s for the keys that lacked a third helper. Only a faster replacement of silent links would shorten that.
+
+**Argument (R11, P6).** The plan only chooses which keys are requested, and the pulls find any that it omits. It ends, because a repeated gap either names strictly fewer absent holders and keeps its timeout, or uses one of 3 retries.
 
 ### Parts of buckets
 
