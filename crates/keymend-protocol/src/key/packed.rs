@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use keymend_crypto::PackedShare;
 
-use super::{Certificate, EntryError, HeldVersion, KeyEntry, KeyRecord, Stage, VersionId};
+use super::{
+    Certificate, CertifiedRecord, EntryError, HeldVersion, KeyEntry, KeyRecord, Stage, VersionId,
+};
 use crate::RecordDigest;
 
 /// An immutable [`KeyEntry`] that clones share.
@@ -128,6 +130,17 @@ impl PackedEntry {
         self.list_committed().find(|version| version.stage == Stage::Settled)
     }
 
+    /// Returns the settled version with its certificate. It leaves the share packed.
+    pub(crate) fn find_certified(&self) -> Option<CertifiedRecord> {
+        match &self.0 {
+            Form::Settled(packed) => Some(CertifiedRecord {
+                record: Arc::new(packed.record.clone()),
+                certificate: Arc::new(packed.certificate.clone()),
+            }),
+            Form::Other(entry) => entry.get_settled()?.to_certified(),
+        }
+    }
+
     /// Like [`KeyEntry::get_floor`].
     pub(crate) fn get_floor(&self) -> Option<VersionId> {
         match &self.0 {
@@ -211,6 +224,8 @@ mod tests {
             assert_eq!(packed.get_unpacked().is_none(), is_one_allocation, "{entry:?}");
             assert_eq!(packed.unpack_entry().encode(), entry.encode());
             assert_eq!(packed.get_floor(), entry.get_floor());
+            let certified = entry.get_settled().and_then(HeldVersion::to_certified);
+            assert_eq!(packed.find_certified(), certified);
             let committed = packed.list_committed().map(|version| (version.id, version.stage));
             assert!(committed.eq(entry.get_committed().map(|held| (held.id, held.get_stage()))));
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Cursor, Filter, Frontier, authorize_listing};
 use crate::api::Request;
 use crate::conclusion::Conclusion;
-use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyEntry};
+use crate::key::{CertifiedRecord, KeyDetails, PackedEntry};
 use crate::reconcile::Reconciler;
 use crate::{Context, KeyId, health};
 
@@ -27,8 +27,8 @@ pub struct Scan {
 
 /// V2: an unsettled key is never shown. A key that moved away is, because its new holders may have
 /// been scanned before it arrived.
-fn find_settled_record(entry: &KeyEntry) -> Option<CertifiedRecord> {
-    entry.get_settled().and_then(HeldVersion::to_certified).or_else(|| entry.successor.clone())
+fn find_settled_record(entry: &PackedEntry) -> Option<CertifiedRecord> {
+    entry.find_certified().or_else(|| entry.get_unpacked()?.successor.clone())
 }
 
 /// R8: returns whether this node has evidence that its store is outdated, and has an unsynchronized peer.
@@ -73,8 +73,12 @@ pub(super) fn scan_keys(
     };
     let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);
     let max_key_count = max_key_count.min(context.limits.listing_keys_per_scan);
+    let entries = context.keys.get_entries();
+    let next_entries = entries.range((start, Bound::Unbounded)).take(max_key_count);
+    Vec::from_iter(next_entries).iter().for_each(|(_, entry)| entry.prefetch_entry());
+    scan.keys.reserve(max_key_count);
     for (scanned_count, key_id) in (1..).zip(reconciler.list_known_keys(context, start)) {
-        let key = (context.keys.get_entry(&key_id).and_then(find_settled_record))
+        let key = (entries.get(&key_id).and_then(find_settled_record))
             .or_else(|| reconciler.find_lost_record(&key_id).cloned());
         if let Some(key) = key {
             let key = Some(key).filter(|key| filter.is_match(&key.record));
