@@ -78,3 +78,41 @@ The rebuild of about 6,250 shares in `scenarios/brief.toml`, in alternating runs
 | After all but the last, without the 30 ms coalescing window and the refill threshold | 0.501, 0.442, 0.488 |
 
 The differences are within the noise, so coalescing and the threshold cost a local rebuild nothing measurable.
+
+## The cost with ranges
+
+One profile of all processes, at 53ec3f0e without LTO: 48 nodes on 16 Ice Lake cores with IFMA, in tmpfs, with 480,000 keys of the mix and no load. One node rebuilt 50,333 shares. The window is the 0.51 s from its start to its last write.
+Other programs used about half a core. The bounds are those of [large-stores.md](large-stores.md#roofline), with 3 contributions of about 1.5 µs each.
+
+| Threads | µs per share | Largest parts | Bound |
+|---|---|---|---|
+| The replacement's jobs | 13.3 | Curve arithmetic 5.9; allocator 1.4; kernel 1.3; copies 1.1 | 6 to 10, for exact checks |
+| Its event loop | 8.5 | Kernel 2.3; allocator 1.0; copies 0.9. It includes the start | 6, with the next row |
+| Its store; its audit log | 4.4; 0.7 | Kernel 1.8 | |
+| The helpers' jobs | 27.4 | Hashes 3.9; kernel 3.6; the selection of keys 2.4; allocator 2.3 | 4.5 |
+| Their event loops | 20.2 | Kernel 5.2; allocator 2.3. Idle nodes use 4 in that time | 1 |
+| Their audit logs | 3.9 | Kernel 2.3 | |
+| Sum | 78 | | 18 to 22 |
+
+Two thirds are the helpers'. Each of 47 reads all its slots to find the 6% for which it helps, and each range is 94 frames and 47 jobs of about 33 contributions. Larger ranges would spread those costs, but delay signing on a slow link.
+An index of keys by holder would replace the scan, for 4 more references per share in memory. Neither was built.
+
+**The catalog's copy costs more than the rebuild.** In the next 2.2 s, the catalog threads used 140 µs per rebuilt share, and the event loops about 80 beyond their idle cost. A cell of 48 has 9.6 rows per share,
+and all 47 peers read and hash each row for the vote: 0.26 µs each time. Those threads have a low priority, and the copy follows the rebuild. A vote on stored sums would avoid the reading, but [a sum can be forged](key-catalog.md).
+
+### A zone during a burst
+
+`zone-rebuild-burst.toml` showed 3 times the usual CPU per share. The guess was that timeouts repeat ranges. **That was not so** in a traced run at 53ec3f0e, with its 120,000 keys and 3/8 of its rates on 16 cores.
+The 12 replacements dismissed one helper in all, and needed 39 to 91 ranges each. Eleven scanned the key space twice, as planned: the keys with another blank holder go first. The rebuilds took 2.2 to 3.5 s, and 975 of 21,781 requests were late.
+
+| Cores | With the zone down | In the first 2 s of the rebuild and the burst |
+|---|---|---|
+| The survivors' event loops | 3.0 | 5.7 |
+| The replacements' event loops | | 1.9 |
+| Background jobs; signing jobs | 0.4; 0.2 | 2.7; about 0.9 |
+| The harness's proxy and load | 1.5 | 2.2 |
+| Idle | 10.2 | 1.2 |
+
+Other work coincides with the repair. Curve arithmetic in background jobs, which is mostly the ECDSA setups of the new links, took over 4 CPU seconds within 4 s, and the catalog's copies took 1 to 3 cores from the third second on.
+The selection of keys took about 1 s. The event loops' growth was not divided between the repair and the burst; the kernel is its largest part. The pass polls its timeouts every millisecond, which by its symbols costs each replacement 1 to 2% of a core.
+The code before the changes to the gaps was not traced, so it may have repeated more. **The scenario still fails.**
