@@ -90,13 +90,27 @@ fn check_latencies(set_fault: impl Fn(&Simulation, NodeId, Link, bool)) {
     assert_eq!(late_calls, [], "(seed, call index, latency)");
 }
 
+fn set_delay(simulation: &Simulation, node_id: NodeId, link: Link, is_start: bool) {
+    let delay = Duration::from_millis(150) * is_start.into();
+    simulation.set_client_link(node_id, Link { delay: link.delay + delay / 2, ..link });
+    let faults = OutboundFaults { delay, ..OutboundFaults::default() };
+    simulation.get_cluster().set_outbound_faults(node_id, faults);
+}
+
 #[test]
 fn no_call_is_late_beside_a_slow_zone() {
+    check_latencies(set_delay);
+}
+
+/// The coordinators must not attribute the zone's delay to their cores.
+#[test]
+fn no_call_is_late_beside_a_slow_zone_on_saturated_cores() {
     check_latencies(|simulation, node_id, link, is_start| {
-        let delay = Duration::from_millis(150) * is_start.into();
-        simulation.set_client_link(node_id, Link { delay: link.delay + delay / 2, ..link });
-        let faults = OutboundFaults { delay, ..OutboundFaults::default() };
-        simulation.get_cluster().set_outbound_faults(node_id, faults);
+        set_delay(simulation, node_id, link, is_start);
+        for node_id in (1..=NODE_COUNT).cycle().take(4 * NODE_COUNT as usize).map(NodeId) {
+            let core_wait = Duration::from_millis(3);
+            simulation.get_cluster().with_node(node_id, |node| node.record_core_wait(core_wait));
+        }
     });
 }
 

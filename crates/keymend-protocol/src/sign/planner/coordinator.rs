@@ -12,9 +12,7 @@ use super::attempt::{Attempt, Phase, find_longest, probe_holders};
 use super::controller::Slot;
 use super::decision::{Decision, PAIR_COUNT, RequestView, decide_attempt};
 use super::history::History;
-use super::selection::{
-    Choice, Selection, has_quorum, has_silent_pair, predict_core_delay, scale_response_time,
-};
+use super::selection::{Choice, Selection, has_quorum, has_silent_pair, scale_response_time};
 use super::window::Window;
 use crate::api::{
     Call, ErrorCode, Request, RequestError, Response, SignatureOutput, WaitList, WaitReason,
@@ -36,6 +34,9 @@ const SLOWNESS_TOKEN_COUNT: u32 = 3;
 /// A later backlog is an overload, which must not make the node unready.
 const MAX_STARTUP_DURATION: Duration = Duration::from_secs(10);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The slowest sessions exceed their round trips by about this many mean waits for a core. They take
+/// dozens of time slices, whose waits have a long tail. `journal/signing-congestion.md` has the data.
+const CORE_WAITS_PER_SESSION: u32 = 90;
 
 /// A request that this node coordinates.
 pub(super) struct SigningCoordination {
@@ -131,6 +132,14 @@ impl SigningCoordination {
             ((call.get_deadline() - call.received_at) / 3).max(context.limits.latency_target);
         timeout < SIGNING_TIMEOUT && !has_quorum(context, &self.slot.group_id.holders, timeout)
     }
+}
+
+/// S6: returns the delay of a session that busy cores explain, and that no choice of signers avoids.
+///
+/// Response times cannot show it: a scheduler delays a few processes at a time, and each seems slow.
+fn predict_core_delay(context: &Context) -> Duration {
+    let delay = context.get_core_wait() * CORE_WAITS_PER_SESSION;
+    delay.min(context.limits.latency_target / 2)
 }
 
 /// S5: returns the nodes that the caller has found silent, unless this node can do without that hint.

@@ -23,9 +23,6 @@ const LOAD_JITTER_US: u64 = 2000;
 const PREPARATION_TIME: Duration = Duration::from_millis(200);
 /// One in this many requests prefers three ready holders to five, so that path is known to work.
 const THREE_HOLDER_INTERVAL: u64 = 1000;
-/// The slowest sessions exceed their round trips by about this many mean waits for a core. They take
-/// dozens of time slices, whose waits have a long tail. `journal/signing-congestion.md` has the data.
-const CORE_WAITS_PER_SESSION: u32 = 90;
 
 /// The terms of [`Plan::cost`]. Each outweighs the later ones.
 const REPETITION_COST: u32 = 1 << 24;
@@ -88,14 +85,6 @@ pub(super) fn has_silent_pair(context: &Context, holders: &Holders) -> bool {
     let silent =
         holders.iter().filter(|holder| **holder != context.id && context.is_silent(**holder));
     silent.count() == HOLDER_COUNT - THRESHOLD
-}
-
-/// S6: returns the delay of a session that busy cores explain, and that no choice of signers avoids.
-///
-/// Response times cannot show it: a scheduler delays a few processes at a time, and each seems slow.
-pub(super) fn predict_core_delay(context: &Context) -> Duration {
-    let delay = context.get_core_wait() * CORE_WAITS_PER_SESSION;
-    delay.min(context.limits.latency_target / 2)
 }
 
 /// Returns the time that `method` takes if each round trip takes `response_time`.
@@ -304,7 +293,6 @@ fn plan_five_holders(context: &Context, candidates: &[Candidate], signing_id: u6
     let slowest = candidates.iter().map(|candidate| candidate.response_time).max();
     Plan {
         duration: scale_response_time(Method::EcdsaFive, slowest.unwrap_or_default())
-            .saturating_sub(predict_core_delay(context))
             .max(longest + second_longest),
         cost: compute_lateness_cost(context, longest + second_longest)
             + (Method::EcdsaThree.get_cost() + 1) * u32::from(is_sample),
