@@ -109,6 +109,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Share store: a slot file instead of redb](share-store.md)
 - [Co-signers, freezes and operator keys](signing-control.md)
 - [The CPU time of a signature outside the audit log](signing-cpu.md)
+- [Congestion, restarts and the choice of the ECDSA protocol](signing-congestion.md)
 - [The signing planner on measured response times](signing-planner.md)
 - [Tiny limits and operators' mistakes in the simulator](simulated-limits.md)
 - [The simulator, and what it found](simulation.md)
