@@ -88,6 +88,8 @@ pub(crate) struct ClusterStore {
     changes: Vec<SignedChange>,
     /// How many of them the files contain, if this process can append to those.
     stored_count: Option<usize>,
+    /// Until the first write: how many of them the loaded base contains, if it lacks nothing.
+    base_count: Option<usize>,
     /// The bytes that can be appended before the base is rewritten without old votes and certificates.
     remaining_bytes: usize,
     /// Whether the files lack a change of the loaded state or a MAC, or have appends, which the
@@ -135,19 +137,19 @@ impl ClusterStore {
         file: &StartFile,
     ) -> Result<(Self, ClusterState), NodeError> {
         // This node has verified whatever it has authenticated.
-        let read_changes = |part| -> Result<(Vec<SignedChange>, bool), ChangeError> {
+        let read_changes = |part| -> Result<(Vec<SignedChange>, bool, usize), ChangeError> {
             let StoredClusterState { bytes, is_unauthenticated } =
                 read_part(part).unwrap_or_default();
             let mut changes = Vec::new();
             for line in bytes.split(|byte| *byte == b'\n').filter(|line| !line.is_empty()) {
                 changes.append(&mut decode_json_strictly(line)?);
             }
-            Ok((changes, !is_unauthenticated))
+            Ok((changes, !is_unauthenticated, bytes.len()))
         };
         // A running node that rewrites the base then empties the other file, so that is read first.
-        let (mut recent, is_recent_verified) = read_changes(ClusterStatePart::Recent)?;
+        let (mut recent, is_recent_verified, _) = read_changes(ClusterStatePart::Recent)?;
         let has_appends = !recent.is_empty();
-        let (base, is_base_verified) = read_changes(ClusterStatePart::Base)?;
+        let (base, is_base_verified, base_length) = read_changes(ClusterStatePart::Base)?;
         // T6: the stored state goes first, because it pins the newest link of the operator chain.
         let mut state = match base.as_slice() {
             [] => file.verify_changes()?,
@@ -167,10 +169,12 @@ impl ClusterStore {
             if base.is_empty() { state.list_portable_changes() } else { accepted };
         let needs_rewrite = has_appends || !is_base_verified || !file_changes.is_empty();
         file_changes.retain(|change| !change.is_entry());
+        let changes = state.list_stored_changes();
         let store = Self {
-            changes: state.list_stored_changes(),
+            base_count: (!needs_rewrite).then_some(changes.len()),
+            changes,
             stored_count: None,
-            remaining_bytes: 0,
+            remaining_bytes: base_length.max(MIN_COMPACTION_BYTES),
             needs_rewrite,
             directory_format: select_directory_format(&state.get_cluster_version()),
             file_changes,
@@ -188,9 +192,13 @@ impl ClusterStore {
         self.changes.extend_from_slice(changes);
     }
 
-    /// Durably stores the queued changes. After a start or a failure, the last append can be torn,
-    /// so both files are written again.
+    /// Durably stores the queued changes. After a start or a failure, the last append can be torn.
+    /// So the first write empties the file of the appends, and one after a failure writes both files again.
     pub fn write_state(&mut self, directory: &DataDirectory) -> Result<(), StoreError> {
+        if let Some(count) = self.base_count.take() {
+            directory.write_cluster_state(ClusterStatePart::Recent, b"")?;
+            self.stored_count = Some(count);
+        }
         let line = self.stored_count.take().map(|count| encode_line(&self.changes[count..]));
         let Some(line) = line.filter(|line| line.len() <= self.remaining_bytes) else {
             return self.rewrite_state(directory);
@@ -204,7 +212,7 @@ impl ClusterStore {
 
     /// D2: writes both files again, whatever they contain.
     pub fn rewrite_state(&mut self, directory: &DataDirectory) -> Result<(), StoreError> {
-        self.stored_count = None;
+        (self.stored_count, self.base_count) = (None, None);
         directory.raise_format(self.directory_format)?;
         SignedChange::compact_stored_changes(&mut self.changes);
         let base = encode_line(&self.changes);
@@ -381,6 +389,28 @@ mod tests {
         fs::remove_file(path.path().join("cluster-state-recent")).unwrap();
         let (_, durable) = ClusterStore::read_state(&directory, file_state).unwrap();
         assert_eq!(durable.get_digest(), loaded.get_digest());
+    }
+
+    #[test]
+    fn first_write_after_a_start_replaces_a_torn_append_and_keeps_the_base() {
+        let operator = SigningKey::from_seed(&[1; 32]);
+        let (path, directory, file_state) = create_directory(&operator);
+        let append_change = |keys_per_second| {
+            let (mut store, state) =
+                ClusterStore::load_state(&directory, file_state.clone()).unwrap();
+            let change = state.propose_records(vec![state.propose_move_rate(keys_per_second)]);
+            store.queue_changes(&approve_change(&change, &[&operator]));
+            store.write_state(&directory).unwrap();
+        };
+        append_change(1);
+        let [base_path, recent_path] =
+            ["cluster-state", "cluster-state-recent"].map(|name| path.path().join(name));
+        let (base, recent) = (fs::read(&base_path).unwrap(), fs::read(&recent_path).unwrap());
+        fs::write(&recent_path, &recent[..recent.len() - 1]).unwrap();
+        append_change(2);
+        assert!(fs::read(&base_path).unwrap() == base, "the base was written again");
+        let (_, state) = ClusterStore::read_state(&directory, file_state.clone()).unwrap();
+        assert_eq!(state.get_move_rate(), MoveRate { sequence: 1, keys_per_second: 2 });
     }
 
     /// Writes 12 changes of about 36 KB, and passes each state to `check_state`.

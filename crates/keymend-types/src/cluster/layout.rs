@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
+use std::sync::OnceLock;
 
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::ChangeError;
+use super::{ChangeError, Voters};
 use crate::encoding::hash_parts;
 use crate::{LayoutDigest, NodeId, Seed};
 
@@ -95,6 +96,7 @@ pub struct Placement {
     /// For each cell, each member's node ID and the offset of the first member in its zone.
     zoned_members: Vec<Vec<(NodeId, usize)>>,
     cell_offsets: BTreeMap<NodeId, usize>,
+    pub(super) voters: OnceLock<Voters>,
 }
 
 impl Placement {
@@ -136,7 +138,8 @@ impl Placement {
             cell.members.iter().map(|member| (member.node_id, find_zone(&member.zone))).collect()
         };
         let zoned_members = layout.cells.iter().map(index_zones).collect();
-        Ok(Self { id: compute_layout_id(&layout), layout, zoned_members, cell_offsets })
+        let (id, voters) = (compute_layout_id(&layout), OnceLock::new());
+        Ok(Self { id, layout, zoned_members, cell_offsets, voters })
     }
 
     /// Returns the layout's number and digest.

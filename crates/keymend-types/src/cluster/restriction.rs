@@ -74,6 +74,11 @@ impl RestrictionTable {
     pub(super) fn mark_subjects(&mut self, records: &[Record]) {
         self.changed_subjects.extend(records.iter().filter_map(find_subject).map(|(key, _)| key));
     }
+
+    /// Notes that every change has got a position.
+    pub(super) fn mark_all_subjects(&mut self) {
+        self.changed_subjects.extend(self.histories.keys());
+    }
 }
 
 /// Returns the sequence number with which the restrictions in `history` end what precedes them, if

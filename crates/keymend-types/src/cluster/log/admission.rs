@@ -244,7 +244,12 @@ impl ClusterState {
             return Err(ChangeError::InvalidEntry("an ancestor has retired its layout"));
         }
         self.apply_listed_changes(entry, signed, bodies, accepted)?;
-        for digest in &entry.changes {
+        // Entry 0 lists the whole earlier history, with the first layout, so that is not parsed again.
+        if entry.index == 0 {
+            *changes_voters = true;
+            self.records.restrictions.mark_all_subjects();
+        }
+        for digest in entry.changes.iter().filter(|_| entry.index > 0) {
             let listed = self.changes.get(digest).or_else(|| self.omitted.get(digest));
             let Some(Ok(change)) = listed.map(SignedChange::parse_body) else { continue };
             // A later certificate can need a pending replacement that only the new operators approved.

@@ -57,11 +57,17 @@ impl Voters {
     }
 }
 
+impl Placement {
+    fn get_voters(&self) -> &Voters {
+        self.voters.get_or_init(|| Voters::new(self))
+    }
+}
+
 impl ClusterState {
     /// Returns the voters of the next entry: those of the oldest active layout, so that added nodes
     /// which never start block nothing.
     pub fn get_voters(&self) -> Option<Voters> {
-        self.get_active_layouts().last().map(|placement| Voters::new(placement))
+        self.get_active_layouts().last().map(|placement| placement.get_voters().clone())
     }
 
     /// Returns the votes of `signed` for `phase`, if they are from a quorum of the voters of `layout`.
@@ -73,7 +79,7 @@ impl ClusterState {
         layout: LayoutId,
         phase: VotePhase,
     ) -> Option<Vec<Approval>> {
-        let voters = Voters::new(self.get_layout(layout)?);
+        let voters = self.get_layout(layout)?.get_voters();
         let incarnations = self.get_incarnations().values();
         let keys: BTreeMap<PublicKey, NodeId> = incarnations
             .filter(|incarnation| voters.node_ids.contains(&incarnation.node_id))
