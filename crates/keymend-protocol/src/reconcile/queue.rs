@@ -10,11 +10,13 @@ use super::task::Phase;
 use super::{Reconciler, RecoveryTimer};
 use crate::api::{KeyState, WaitReason};
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
-use crate::schedule::RateLimiter;
+use crate::schedule::{RateLimiter, TimerId};
 use crate::{Context, Instant, KeyId, Limits, NodeId};
 
 /// The time between two slices that start tasks.
 const SLICE_INTERVAL: Duration = Duration::from_millis(1);
+/// R9: the same while a pass only waits for helpers and expects no key, as on all nodes of a new cell.
+const IDLE_SLICE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// S6: whose quotas a task counts against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,7 +51,8 @@ pub(super) struct TaskQueue {
     sources: BTreeMap<Source, SourceTasks>,
     /// The number of tasks by what their phase waits for.
     pub(super) wait_counts: BTreeMap<WaitReason, usize>,
-    is_slice_scheduled: bool,
+    /// When the next slice is due.
+    slice_timer: Option<(Instant, TimerId)>,
     /// Whether the window has filled, and has not yet fallen to its refill threshold.
     is_draining: bool,
     /// The remote source whose task started last.
@@ -133,7 +136,7 @@ impl TaskQueue {
         require_equal("the task queue", &self.sources, &expected.sources)?;
         let active_count = self.sources.values().map(|tasks| tasks.active_count).sum();
         require_at_most("the active task count", active_count, limits.recovery_window)?;
-        let is_stuck = (has_listed_tasks || self.has_queued_tasks()) && !self.is_slice_scheduled;
+        let is_stuck = (has_listed_tasks || self.has_queued_tasks()) && self.slice_timer.is_none();
         require_equal("whether tasks wait without a scheduled slice", is_stuck, false)
     }
 
@@ -217,9 +220,17 @@ impl Reconciler {
     }
 
     pub(super) fn schedule_task_slice(&mut self, context: &mut Context) {
-        if !std::mem::replace(&mut self.queue.is_slice_scheduled, true) {
-            context.start_timer(SLICE_INTERVAL, RecoveryTimer::TaskSlice);
+        self.schedule_slice_within(context, SLICE_INTERVAL);
+    }
+
+    fn schedule_slice_within(&mut self, context: &mut Context, delay: Duration) {
+        let (deadline, timer) = (context.get_now() + delay, &mut self.queue.slice_timer);
+        if let Some((_, timer_id)) = timer.take_if(|(due_at, _)| *due_at > deadline) {
+            context.cancel_timer(timer_id);
         }
+        timer.get_or_insert_with(|| {
+            (deadline, context.start_timer(delay, RecoveryTimer::TaskSlice))
+        });
     }
 
     pub(super) fn start_task_slice(&mut self, context: &mut Context) {
@@ -251,13 +262,13 @@ impl Reconciler {
         self.expire_range_requests(context);
         self.advance_range_pass(context);
         let has_unreviewed_ranges = self.continue_range_review(context);
-        self.queue.is_slice_scheduled = false;
-        if has_unreviewed_ranges
-            || self.range_pass.as_ref().is_some_and(|pass| pass.has_started())
-            || self.queue.has_queued_tasks()
-            || !self.listed.is_empty()
-        {
+        self.queue.slice_timer = None;
+        if has_unreviewed_ranges || self.queue.has_queued_tasks() || !self.listed.is_empty() {
             self.schedule_task_slice(context);
+        } else if self.range_pass.as_ref().is_some_and(|pass| pass.has_started()) {
+            let is_idle = self.estimate_key_count(context) == Some(0);
+            let delay = if is_idle { IDLE_SLICE_INTERVAL } else { SLICE_INTERVAL };
+            self.schedule_slice_within(context, delay);
         }
     }
 }

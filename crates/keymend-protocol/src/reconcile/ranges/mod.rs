@@ -168,6 +168,7 @@ impl Reconciler {
                 pass.gaps.remove_holder(peer);
             }
             self.advance_range_pass(context);
+            self.schedule_task_slice(context);
         }
     }
 
