@@ -37,6 +37,13 @@ impl Change {
         };
         matches!(self, Self::Records { records, .. } if records.iter().all(is_pending))
     }
+
+    /// A rotation counts, because a later certificate can need a pending replacement that only the
+    /// new operators approved.
+    fn can_change_voters(&self) -> bool {
+        let names_voters = |record| matches!(record, &Record::Layout(_) | &Record::Incarnation(_));
+        matches!(self, Self::Rotation { .. }) || self.get_records().iter().any(names_voters)
+    }
 }
 
 impl Record {
@@ -243,19 +250,20 @@ impl ClusterState {
         if self.is_retired_before(entry) {
             return Err(ChangeError::InvalidEntry("an ancestor has retired its layout"));
         }
-        self.apply_listed_changes(entry, signed, bodies, accepted)?;
+        let mut known_digests = entry.changes.clone();
+        known_digests
+            .retain(|key| self.changes.contains_key(key) || self.omitted.contains_key(key));
+        *changes_voters |= self.apply_listed_changes(entry, signed, bodies, accepted)?;
         // Entry 0 lists the whole earlier history, with the first layout, so that is not parsed again.
         if entry.index == 0 {
             *changes_voters = true;
             self.records.restrictions.mark_all_subjects();
+            known_digests.clear();
         }
-        for digest in entry.changes.iter().filter(|_| entry.index > 0) {
+        for digest in &known_digests {
             let listed = self.changes.get(digest).or_else(|| self.omitted.get(digest));
             let Some(Ok(change)) = listed.map(SignedChange::parse_body) else { continue };
-            // A later certificate can need a pending replacement that only the new operators approved.
-            *changes_voters |= matches!(change, Change::Rotation { .. });
-            *changes_voters |= (change.get_records().iter())
-                .any(|record| matches!(record, Record::Layout(_) | Record::Incarnation(_)));
+            *changes_voters |= change.can_change_voters();
             self.records.restrictions.mark_subjects(change.get_records());
         }
         let signed = SignedChange { approvals: votes, ..signed.clone() };
@@ -285,7 +293,8 @@ impl ClusterState {
             && later_layouts.any(|(_, digests)| has_ancestor(digests))
     }
 
-    /// Verifies and applies the new changes that `entry` lists, or none of them.
+    /// Verifies and applies the new changes that `entry` lists, or none of them. Returns whether one of
+    /// them can change the voters.
     ///
     /// T6: a change that only retired operators authorize becomes an omitted one.
     fn apply_listed_changes(
@@ -294,7 +303,7 @@ impl ClusterState {
         signed: &SignedChange,
         bodies: &Bodies<'_>,
         accepted: &mut Vec<SignedChange>,
-    ) -> Result<(), ChangeError> {
+    ) -> Result<bool, ChangeError> {
         let (mut chain, mut parsed) = (self.chain.clone(), Vec::new());
         for digest in entry.changes.iter().collect::<BTreeSet<_>>() {
             if !self.changes.contains_key(digest) && !self.omitted.contains_key(digest) {
@@ -322,8 +331,10 @@ impl ClusterState {
         if chain.digests.len() > self.chain.digests.len() {
             self.rotate_operators(chain);
         }
+        let changes_voters = parsed.iter().any(|(.., change)| change.can_change_voters());
         for ((digest, body, change), is_omitted) in parsed.into_iter().zip(verdicts) {
             accepted.push(body.clone());
+            self.records.restrictions.mark_subjects(change.get_records());
             if is_omitted {
                 self.omitted.insert(digest, body.clone());
                 continue;
@@ -333,6 +344,6 @@ impl ClusterState {
             }
             self.insert_change(digest, body);
         }
-        Ok(())
+        Ok(changes_voters)
     }
 }
