@@ -553,7 +553,10 @@ impl Node {
                 if let Some(lost) = reconciler.find_lost_record(&key_id)
                     && !reconciler.is_record_unattested(context, &lost.record)
                 {
-                    self.catalog.record_version(&lost.record);
+                    let record = lost.record.clone();
+                    self.catalog.record_version(&record);
+                    // K4: no pass reports a row that this node has, and its holders can lose the record.
+                    reconciler.check_row(context, catalog::Row::from_record(&record));
                 }
                 self.health.update_superseded_key(context, reconciler, key_id)
             }

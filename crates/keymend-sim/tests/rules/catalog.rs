@@ -2,7 +2,7 @@
 
 use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, KeyState, Operation, Response};
-use keymend_protocol::catalog::{CatalogTable, Row};
+use keymend_protocol::catalog::{CatalogMessage, CatalogTable, Row};
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::key::{CertifiedRecord, KeyRecord};
 use keymend_protocol::link::LinkMessage;
@@ -111,6 +111,38 @@ fn name_has_one_key_after_five_lost_disks_of_twelve() {
     key.holders.iter().for_each(|node_id| cluster.replace_node(*node_id));
     assert_key_remembered(&mut cluster, key.holders[0], key.key_id);
     assert_eq!(create_name(&mut cluster, key.holders[0]), Err(ErrorCode::KeyUnrecoverable));
+}
+
+/// K4: the restored holder stores the row itself, between its scan and its pass, so neither reports it.
+#[test]
+fn key_stays_lost_after_the_last_record_of_its_newest_version_is_gone() {
+    let (mut cluster, _, key_id, holders) = start_with_key(12);
+    let (restored, last) = (holders[0], holders[4]);
+    cluster.run_for(SPREAD_TIME);
+    let backups = take_backups(&cluster, &[restored]);
+    let row = Row::from_record(&refresh_and_settle(&mut cluster, key_id).record);
+    cluster.run_for(SPREAD_TIME);
+    holders[1..4].iter().for_each(|node_id| cluster.destroy_node(*node_id));
+    let drop_to_restored = |cluster: &mut Cluster, is_dropped: fn(&Message) -> bool| {
+        drop_messages(cluster, move |sender, recipient, message| {
+            sender != restored && recipient == restored && is_dropped(message)
+        })
+    };
+    drop_to_restored(&mut cluster, |message| !matches!(message, Message::Link(_)));
+    restore_nodes(&mut cluster, &backups, &[restored]);
+    holders[1..4].iter().for_each(|node_id| cluster.replace_node(*node_id));
+    cluster.run_for(SPREAD_TIME);
+    drop_to_restored(&mut cluster, |message| matches!(message, Message::Catalog(_)));
+    cluster.wait_until("the holder has stored the row", |cluster| {
+        cluster.find_row(restored, key_id) == Some(row)
+    });
+    drop_to_restored(&mut cluster, |message| {
+        matches!(message, Message::Catalog(CatalogMessage::Announcement(_)))
+    });
+    cluster.replace_node(last);
+    cluster.run_for(60 * SECOND);
+    assert!(!get_recovery(&cluster, restored).is_catalog_unchecked);
+    assert_eq!(get_key_state(&cluster, restored, key_id), KeyState::Unrecoverable);
 }
 
 /// The holders hear each other and their cell, but no answer about the catalog.
