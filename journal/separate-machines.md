@@ -65,6 +65,16 @@ The scaled scenario passes its flapping zone in 15 s, so it lacks something: its
 - Creating the keys took 1,346 s. The rate fell from 12,000/s to 3,500/s while one host withheld 62% of its cores; every creation needs all 5 holders.
 - **`key list` was unavailable afterwards.** The 4 replacements and the restarted node had not compared their catalogs after 4 to 8 minutes. The scaled scenario never lists, so only this run showed it.
 
+## The large cluster at 4e8bd5df
+
+The same scenario, once, after the fixes of the rebuild's plan and the catalog's steps. [scaling.md](../docs/reference/scaling.md#a-million-shares-per-node) has the figures.
+The flapping zone's rebuild fell from 54.5 to 19.4 s, its late requests from 8,211 to 1,154, and `key list` worked right after the run. The other three rebuilds were **slower** than before, on hosts with more steal time.
+
+- 1,108 requests were late during the three cuts. A load machine then had 400 to 800 sockets in TCP backoff. Each of the 1,000 SDK instances sends 4 requests per second, so we guess that each has to discover the cut by itself.
+- The rebuild of 29.7 s repaired only 8 shares in its first 12 s, and that node never became ready. Neither had been seen on one machine.
+- `merge` failed the run for more than latency. The monitor got no answers from node 23, whose host withheld 60 to 85% of its cores, and from the throttled helper; and it did not cover the whole load.
+- After a restart of all 48 nodes at once, they served after 3 to 8 s, and had compared their catalogs after 73 to over 100 s.
+
 ## Further questions
 
 5. Where does the main job's time go on machines that do not share their cores, and how far is each phase from its limit? [time-breakdown.md](time-breakdown.md) has the answer.

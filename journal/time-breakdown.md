@@ -41,6 +41,19 @@ Why the last ones were last:
 | A zone's setups | Waiting by design, as read from `background.rs`: setups and pool refills share one slot per node, and each job is followed by a pause of 4 times its duration. Signing with five holders does not wait for them |
 | The peak | Waiting by design: every node paces its writes by 10 ms per hop, for 7.6 TCP segments per signature over the ramp, against 15.6 in the run at 4,000/s. The first request was late at 25,100/s, and the goodput peaked at 28,600/s |
 
+## A million shares per node, at 4e8bd5df, one run
+
+48 machines with 4 cores, in zones 30 ms apart, with 10 million keys. A rebuild has one machine, so its row shows that machine. Its limit is the 6.9 s that the replacement needs alone on 4 cores.
+The limit of a signature is 1.5 round trips between zones, and the 3 ms to and from the client.
+
+| Phase | Limit | Time | Computing | Sending | Disk | Withheld | Waiting | Why it took longer |
+|---|---|---|---|---|---|---|---|---|
+| Sign; median, and slowest 1% | 48 ms | 50 and 156 ms | 7% | 19% | 4% | 14% | 57% | The slowest machine lost 72% of its cores |
+| Rebuild beside a frozen disk | 6.9 s | 13.9 s | 48% | 33% | 1% | 3% | 15% | The replacement is busy, a third of it with packets |
+| Rebuild beside a throttled helper | 6.9 s | 16.6 s | 44% | 33% | 1% | 3% | 19% | The same |
+| Rebuild in a flapping zone | 6.9 s | 19.4 s | 32% | 27% | 1% | 4% | 36% | It repaired almost nothing for 7 s, around the cuts |
+| Rebuild beside a lossy helper | 6.9 s | 29.7 s | 25% | 17% | 1% | 47% | 9% | A slower machine, and 12 s before the first range |
+
 ## What follows from it
 
 - Healthy signing is within twice its limit. Machines wait half of the time, for requests and for each other's round trips, so less CPU would not lower the median.
