@@ -132,7 +132,10 @@ With real processes on 16 Ice Lake cores, 30 ms between zones, 500 signatures/s 
 | 12; 10 million; 200 | 61 s | 10.5 s, of which 4.0 are its start and scan | 0 of 49,651 |
 | 48; 2.5 million; 100 | Not after the run's 33 s. The throttle held it at 6 to 15 steps for 20 s | 7.3 s | 0 of 17,212 |
 
-The copy is still bound by its round trips: 53,000 steps of 33 ms, 32 at a time, take 55 s. Its catalog thread used about half a core, so twice the steps would about halve it.
+**At full size the rounds were slower than that.** In one run on 48 machines with a mean steal time of 14%, the replacements were checked after 127, 128, 170 and over 238 s. One restarted node took 21 s, and all 48 at once 73 to over 100 s.
+The throttle is the likely cause, as in the second row; it was not recorded. A listing worked afterwards.
+
+On idle cores, the copy is still bound by its round trips: 53,000 steps of 33 ms, 32 at a time, take 55 s. Its catalog thread used about half a core, so twice the steps would about halve it.
 
 | Option | Verdict |
 |---|---|

@@ -120,6 +120,22 @@ The client's 5 signature checks per key, and 3 copies of JSON, were most of its 
 **The target of 100,000 is missed on that machine.** Each run includes the client's start and the growth of its window. The nodes' part is now the larger one: about 20 reports
 per key by calculation, with the overlap of scans and ranges, and their profile is mostly reads of entries and copies. A client that merged the 48 scans itself would need 5, and is the next step. It was not built.
 
+### Scans of packed entries
+
+A profile showed the allocator and the unpacking of entries as the nodes' largest items. A scan unpacked each entry, with its share, into the cache of recent reads. It now copies only the record and the certificate, and prefetches its entries.
+
+48 nodes with 120,000 Ed25519 keys and the client shared 16 Ice Lake cores with IFMA, without LTO. The versions alternated 3 times on one cluster, with 2 listings after each restart:
+
+| Version | Seconds | Keys per second, median | Nodes' CPU per key, one profile each |
+|---|---|---|---|
+| Before | 1.58 to 2.03; the very first took 7.5, for an unknown reason | 67,000 | 250 µs, directly after the creations |
+| After | 1.43 to 1.80 | 78,000 | 130 µs, after a restart |
+
+The client used about 39 µs per key. At 170 µs in all, 16 cores allow 94,000 keys/s; the rest is the client's start and its waits for the oldest page. The remaining profile is flat: copies, cache misses on the entries, and the allocator.
+The bound of this design is 15 reports of about 2 µs and the client's 39 µs. The nodes send about 20, since a scan does not know where the client's range ends.
+
+On 48 separate machines 30 ms apart, the earlier version listed 49,000 keys/s of 10 million, with 1.5 cores of the client. Its 24 open pages then took about 330 ms each, by calculation. **The target is not shown to be met.**
+
 ### The batch equals single verifications
 
 An export archives listed certificates, and a restore verifies them singly. So a batch must accept nothing that a single check rejects. The usual equation

@@ -154,6 +154,15 @@ In the slow rows, the pass now idles until the last links return at second 17, a
 
 **Argument (R11, P6).** The plan only chooses which keys are requested, and the pulls find any that it omits. It ends, because a repeated gap either names strictly fewer absent holders and keeps its timeout, or uses one of 3 retries.
 
+**The second full-size run,** at 4e8bd5df, had a mean steal time of 14%. The rebuild took 19.4 s in the flapping zone, 16.6 s beside the throttled helper and 13.9 s beside the frozen disk.
+1,108 requests were late during the cuts, while the load machines had 400 to 800 sockets in TCP's backoff. Nothing in the repair explains those.
+
+**Beside the lossy helper it took 29.7 s,** and reported 8 shares in the first 12 s. The first guess was that something waited before the first range. But the node held 1,223 shares after 2.5 s, 4,466 after 6.5 s and 106,030 after 12.5 s,
+and reports follow in sixteenths of the key space. Its host withheld about 2.5 of its 4 cores until then, and about 1.4 afterwards, when it stored 50,000 shares per second. In seconds 4 to 7 it received 1 to 3 MB/s, and its jobs used a tenth of a core.
+
+So the window was probably small; no metric shows it. An answer that waits for a paused process is as late as one behind a queue, and the window shrinks for both. In the simulator, a replacement that is paused for 150 of every 200 ms needs 13 times the running time.
+This is open. The pass has a timer of 1 ms, whose lateness would show the node's own pauses, and could be subtracted from each delay.
+
 ### Parts of buckets
 
 | Option | Verdict |
