@@ -356,3 +356,28 @@ impl EventRate {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// R9
+    #[test]
+    fn round_trip_of_an_idle_pool_only_falls() {
+        let (mut pool, start) = (VolePool::default(), Instant::default());
+        let mut update_floor = |elapsed_s, round_trip_ms| {
+            let now = start + Duration::from_secs(elapsed_s);
+            pool.update_round_trip_floor(now, Duration::from_millis(round_trip_ms)).as_millis()
+        };
+        assert_eq!([update_floor(0, 5), update_floor(25, 500), update_floor(26, 2)], [5, 5, 2]);
+    }
+
+    /// R9: otherwise each used VOLE would permit another unpaced batch.
+    #[test]
+    fn replacement_batch_counts_against_later_uses() {
+        let mut pool = VolePool { consumed_count: 1, ..VolePool::default() };
+        let (urgency, started_at) = (Urgency::Replacement, Instant::default());
+        pool.insert_refill(1, Refill { count: 8, urgency, started_at, exchanges: Vec::new() });
+        assert_eq!(pool.consumed_count, -7);
+    }
+}
