@@ -148,10 +148,11 @@ fn key_that_settles_after_its_abandonment_awaits_a_move() {
     let key_id = *cluster.get_disk(holder).entries.keys().next().unwrap();
     cluster.run_for(10 * SECOND);
     assert_eq!(get_key_state(&cluster, holder, key_id), KeyState::Abandoned);
-    // The driver withholds the settle certificate from `holder`.
+    // The driver withholds the settle certificate and the row from `holder`.
     drop_messages(&mut cluster, move |_, recipient, message| {
         let is_settled = matches!(get_step(message), Some(Step::Store(certificate)) if certificate.get_stage() == Stage::Settled);
-        recipient == holder && (is_settled || matches!(message, Message::Reconcile(_)))
+        recipient == holder
+            && (is_settled || matches!(message, Message::Reconcile(_) | Message::Catalog(_)))
     });
     cluster.wait_until("the key settles", |cluster| {
         list_versions(cluster, NodeId(2), key_id) == [(1, Stage::Settled)]
@@ -159,7 +160,10 @@ fn key_that_settles_after_its_abandonment_awaits_a_move() {
     drop_messages(&mut cluster, move |_, recipient, message| {
         get_step(message).is_some()
             || (recipient == holder
-                && matches!(message, Message::Reconcile(ReconcileMessage::Summary { .. })))
+                && matches!(
+                    message,
+                    Message::Reconcile(ReconcileMessage::Summary { .. }) | Message::Catalog(_)
+                ))
     });
     let added = cluster.add_node();
     cluster.change_layout(&[added], &[NodeId(5)]);
