@@ -227,7 +227,7 @@ impl AdmissionController {
         now: Instant,
         has_quorum: impl Fn(&Holders, Duration) -> bool,
     ) -> Vec<(QueuedRequest, Option<DropCause>)> {
-        let (mut expired, mut is_overloaded) = (Vec::new(), false);
+        let (mut expired, mut overloaded_groups) = (Vec::new(), BTreeSet::new());
         let group_ids = std::mem::take(&mut self.backlogged_groups).into_iter().map(QueueId::Group);
         for queue_id in group_ids.chain([QueueId::Node, QueueId::Bulk]) {
             let AdmissionQueue { queue, window, lacked_quorum_at, .. } = self.get_queue(queue_id);
@@ -253,16 +253,16 @@ impl AdmissionController {
             }) {
                 let cause =
                     if is_late(&queued) { DropCause::Deadline } else { DropCause::QueueTimeout };
-                is_overloaded |= queue_id.get_holders().is_none() && !queued.is_batch();
+                if queue_id.get_holders().is_none() && !queued.is_batch() {
+                    overloaded_groups.insert(queued.group_id.holders);
+                }
                 expired.push((queued, has_quorum.then_some(cause)));
             }
             if !queue.is_empty() {
                 self.backlogged_groups.extend(queue_id.get_holders());
             }
         }
-        if is_overloaded {
-            self.shares.record_overload(now);
-        }
+        self.shares.record_expiries(now, overloaded_groups.len());
         expired.iter().for_each(|(queued, _)| self.usage.remove_request(queued));
         expired
     }

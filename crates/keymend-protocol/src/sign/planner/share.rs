@@ -14,7 +14,9 @@ const MIN_SHARE_SLOT_COUNT: usize = 32;
 const BACKLOG_SHARE_DIVISOR: usize = 4;
 /// A client is protected from the others for this long after its latest single request.
 const ACTIVITY_DURATION: Duration = Duration::from_secs(10);
-/// The node counts as overloaded for this long after a single request has expired in its queue.
+/// The windows of fewer groups than this bound their overload, at a higher rate than the bulk window.
+const MIN_OVERLOADED_GROUP_COUNT: usize = 4;
+/// The node counts as overloaded for this long after single requests of that many groups have expired.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
 
 /// The clients' use of one protocol at this coordinator.
@@ -45,8 +47,11 @@ impl ClientShares {
         self.active_until[0] = now + ACTIVITY_DURATION;
     }
 
-    pub(super) fn record_overload(&mut self, now: Instant) {
-        self.overloaded_until = now + OVERLOAD_DURATION;
+    /// Notes that single requests of `group_count` groups have expired in the queues that all groups share.
+    pub(super) fn record_expiries(&mut self, now: Instant, group_count: usize) {
+        if group_count >= MIN_OVERLOADED_GROUP_COUNT {
+            self.overloaded_until = now + OVERLOAD_DURATION;
+        }
     }
 
     pub(super) fn has_single_requests(&self, now: Instant) -> bool {
@@ -91,8 +96,9 @@ mod tests {
         let is_bulk = |shares: &ClientShares, now| shares.is_bulk(now, (&client, false), &usage, 8);
         shares.change_slot_count(client, 40);
         shares.record_single_request(start, client);
+        shares.record_expiries(start, 1);
         assert!(!is_bulk(&shares, start));
-        shares.record_overload(start);
+        shares.record_expiries(start, MIN_OVERLOADED_GROUP_COUNT);
         assert!(is_bulk(&shares, start) && !is_bulk(&shares, start + OVERLOAD_DURATION));
         for latest in [other, client] {
             shares.record_single_request(start, latest);

@@ -10,6 +10,10 @@ use crate::sign::Method;
 const FULL_TARGET_SIZE: f32 = 56.0;
 /// The longest delay that a small window tolerates, as a multiple of the target.
 const MAX_TARGET_FACTOR: f32 = 8.0;
+/// With a growth limit, that factor follows the time that a failover leaves, down to this one.
+const MIN_TARGET_FACTOR: f32 = 3.0;
+/// The round trips of a request whose coordinator or signer fails.
+const FAILOVER_ROUND_TRIP_COUNT: u32 = 6;
 /// A batch keeps the signers' queues shorter by this factor, for the single requests beside it.
 const BATCH_DELAY_FACTOR: u32 = 4;
 /// The highest rate, per second, whose sessions in transit are added to the size. They cause no load.
@@ -28,6 +32,7 @@ const SMOOTHING: f32 = 8.0;
 /// follows from that one measurement.
 pub(super) struct Window {
     protocol: Protocol,
+    latency_target: Duration,
     target: Duration,
     pub(super) used_slot_count: usize,
     /// The requests that have hedged five holders with three.
@@ -49,6 +54,7 @@ impl Window {
         let method = protocol.get_threshold_method();
         let mut window = Self {
             protocol,
+            latency_target,
             // A session passes the nodes' queues once per message.
             target: latency_target / 16 * method.get_delay_count(),
             used_slot_count: 0,
@@ -160,10 +166,14 @@ impl Window {
         // The largest window fits a link's queue, and an idle signer's limits.
         // A few FROST sessions saturate nothing, and must continue behind other traffic on a slow link.
         let (min_size, slow_start_size, initial_size, mut max_size) = match self.protocol {
-            Protocol::Frost => (8.0, 32.0, 64.0, 512.0),
-            Protocol::Ecdsa => (1.0, 16.0, 8.0, 192.0),
+            Protocol::Frost => (8.0, 16.0, 64.0, 512.0),
+            Protocol::Ecdsa => (1.0, 8.0, 8.0, 192.0),
         };
+        let mut max_factor = MAX_TARGET_FACTOR;
         if self.has_growth_limit {
+            let failover_time = self.round_trip * FAILOVER_ROUND_TRIP_COUNT;
+            let spare_share = 1.0 - failover_time.div_duration_f32(self.latency_target);
+            max_factor = (max_factor * spare_share).max(MIN_TARGET_FACTOR);
             let used_count = self.means.map_or(0.0, |(_, work)| work / self.cost);
             max_size = (MAX_GROWTH_FACTOR * used_count).clamp(slow_start_size, max_size);
         }
@@ -175,7 +185,7 @@ impl Window {
         let size = self.means.map_or(initial_size + 3.0 * transit_size, |(delay, work)| {
             let headroom = self.target.as_secs_f32() / delay.max(f32::EPSILON);
             let size = headroom * work / self.cost;
-            (size * full_target_size).sqrt().clamp(size, MAX_TARGET_FACTOR * size)
+            (size * full_target_size).sqrt().clamp(size, max_factor * size)
                 + transit_size
                     .min(work / self.cost * network_time / (network_time + delay + f32::EPSILON))
         });
@@ -196,6 +206,23 @@ mod tests {
             window.record_delay(delay, [0, usize::MAX], false);
         }
         window.used_slot_count
+    }
+
+    /// S6: the delay is 5 times the target, whatever the size.
+    #[test]
+    fn tolerates_less_delay_between_distant_nodes_beside_single_requests() {
+        for (round_trip_ms, has_growth_limit, is_tolerated) in
+            [(0, true, true), (30, false, true), (30, true, false)]
+        {
+            let round_trip = Duration::from_millis(round_trip_ms);
+            let mut window = Window::new(Protocol::Ecdsa, Duration::from_millis(300), round_trip);
+            window.set_growth_limit(has_growth_limit);
+            for _ in 0..200 {
+                window.used_slot_count = window.size.ceil() as usize;
+                window.record_delay(Duration::from_millis(375), [0, usize::MAX], false);
+            }
+            assert_eq!(window.size > 8.0, is_tolerated, "{round_trip_ms} ms: {}", window.size);
+        }
     }
 
     /// S6
