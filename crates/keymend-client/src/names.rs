@@ -21,13 +21,14 @@ impl Client {
     /// Returns the key with `name` in `namespace`, and first creates it if there is none.
     ///
     /// Every client gets the same key, which can be one that the operators have imported. Reading it
-    /// needs 3 of its holders, and creating it all 5. The timeout applies to each of the two steps.
+    /// needs 3 of its holders, and creating it all 5.
     pub async fn get_or_create_key(
         &self,
         namespace: Namespace,
         name: &KeyName,
         scheme: Scheme,
     ) -> Result<Key> {
+        let deadline = self.compute_deadline();
         match self.get_key_by_name(namespace, name).await {
             Ok(key) if key.record.descriptor.scheme != scheme => {
                 let actual = key.record.descriptor.scheme;
@@ -37,7 +38,7 @@ impl Client {
             Err(Error::Refused(error)) if error.code == ErrorCode::KeyNotFound => {
                 let operation = Operation::CreateNamedKey { namespace, scheme, name: name.clone() };
                 let items = vec![self.build_item(operation)];
-                self.execute_dealings(items, self.compute_deadline()).await.swap_remove(0)
+                self.execute_dealings(items, deadline).await.swap_remove(0)
             }
             result => result,
         }

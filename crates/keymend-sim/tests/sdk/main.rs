@@ -165,3 +165,28 @@ fn manages_keys_across_a_replacement() {
         );
     });
 }
+
+/// The read of the name and its creation share one timeout.
+#[test]
+fn creation_by_name_ends_within_its_timeout_after_a_slow_read() {
+    Simulation::run_test(start_cluster(0), 0, async |simulation| {
+        let (client, started_at) = (simulation.create_client(), Instant::now());
+        let (namespace, name) = ("default".parse().unwrap(), "customer".parse().unwrap());
+        let node_ids = simulation.get_cluster().list_nodes();
+        node_ids.iter().for_each(|node_id| simulation.get_cluster().pause_node(*node_id));
+        // The read needs 3 holders, and the creation also those in ZONE.
+        let resume_nodes = async {
+            sleep(Duration::from_secs(5)).await;
+            let resumed_ids = node_ids.iter().filter(|node_id| !ZONE.contains(node_id));
+            resumed_ids.for_each(|node_id| simulation.get_cluster().resume_node(*node_id));
+        };
+        let (result, ()) =
+            tokio::join!(client.get_or_create_key(namespace, &name, Scheme::Ed25519), resume_nodes);
+        assert!(result.is_err());
+        let duration = started_at.elapsed();
+        assert!(
+            duration <= Duration::from_millis(10_100),
+            "get_or_create_key exceeds its timeout of 10 s: {duration:?}"
+        );
+    });
+}
