@@ -53,7 +53,7 @@ The same setup at e684eb1b, with `arithmetic = "library"`. Each of the two clust
 | | Finalization | 20,903 | 0 | 22 |
 | By node | Upgrade of 12 nodes, where this run ended | 380,717 | 0 | 42 |
 
-**So an upgrade by zone misses its target there.** It was not profiled. Our guess is that three-holder signing and the returning zone's setups together exceed the 22 cores.
+**So an upgrade by zone misses its target there.** [A later trace](signing-congestion.md) found the causes, and removed most of the late requests of one zone's restart.
 An earlier run by zone, with its directories on a disk that builds were using, gave no result within 170 s. The full sequence of `tests/upgrade/run` has run only with 8 nodes.
 
 ## Kills during a finalization

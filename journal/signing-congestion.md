@@ -34,7 +34,13 @@ An idle 32-core EPYC without IFMA; the commits alternated. The change is eff0872
 | `large/cluster-kill` | 1,014; 319; 976 | 0; 0; **180** |
 | Zone restart | 1,290; 54; 227 | 0; 0; **280** |
 | `zone-rebuild-burst` | Not run; 1,060 at an earlier commit | 0, with a maximum of 295 ms |
-| `zone-faults-in-turn` | Not run; 0 at an earlier commit | **2**; see the first entry below |
+| `zone-faults-in-turn` | Not run; 0 at an earlier commit | **2**; see the subtraction below |
+
+The first three rows were not repeated after the subtraction was removed, and the full `tests/upgrade/run` was not repeated at the load of the brief.
+
+**A slow zone on busy cores may have become worse.** `zone-faults-in-turn` at 2,600/s on 16 cores, with 7 to 11 s of steal time, had 564 late requests at 79dbac28 and 113 at d988007a, in one run each.
+The first of them came 21 ms after the zone became slow, instead of 189 ms, which fits hedges that wait for the core delay. The commits also differ in other changes. An earlier run at 79dbac28 got only half
+of its cores, beside a compiler, and had 55,025 late requests, from before the first fault. `hot-key`, which followed it with 10 s of steal time, had 51, from 0.6 s after the start and none from the first loss to the rebuild.
 
 ## What failed, and wrong guesses
 
@@ -57,6 +63,10 @@ Not tried: expediting no setup while the seeds are about to arrive.
 
 **The harness's proxy** shares the cores in scenarios with distant zones. In a saturated burst, its 4 threads ran on 1.1 cores and waited for 3, so the simulated network added about 45 ms per message.
 The nodes' own wait for a core then stays near 0.5 ms, and explains little of that delay.
+
+**A distant zone** still fails its two simulator tests, with up to 11 of 2,000 calls late. With packet loss, the late calls' second attempts begin at 150 ms, stall with five holders, and are hedged only at about 350 ms,
+because the call then seems late in any case. Preferring three holders for such calls would undo the second change above, and was not tried.
+When the zone is cut from its peers, the calls reach the next coordinator after 150 ms, and their single attempt takes 140 to 180 ms.
 
 **Rules.** This adds one rule and one constant, and narrows three rules, so the planner has 39. None of the 23 that [no simulator test needs](zone-faults.md#the-planners-rules-disabled-in-turn) was deleted:
 they concern faults that these changes do not affect, and no real-process run without them exists.

@@ -47,7 +47,7 @@ A 32-core EPYC without IFMA, on several hosts; every run, in order. No baseline 
 
 The 7 late requests understate the burst: the testbed's retries had split its rebuilds into waves of 4 and 8 nodes.
 
-**`zone-rebuild-burst` still fails.** With all 12 rebuilds at once, the machine is saturated for 6 s. All but 2 late requests come after the fourth second, when the surplus is used up.
+**`zone-rebuild-burst` still failed** ([later results](signing-congestion.md#results)). With all 12 rebuilds at once, the machine is saturated for 6 s. All but 2 late requests come after the fourth second, when the surplus is used up.
 The background threads spend 30 core-seconds on 150,000 shares. In `zone-faults-in-turn`, they spend 7 on 100,000, which would allow a rebuild within 3 s. That threefold cost per share is the next lead. At 61% of the rate on 22 Xeon cores, the same rebuild took about 16 core-seconds, mostly curve arithmetic,
 so we suspect ranges that are repeated after timeouts.
 
@@ -58,7 +58,7 @@ so we suspect ranges that are repeated after timeouts.
 - **Cold pools.** We expected a fault soon after the start to starve sessions of VOLEs. In `zone-rebuild`, sessions awaited 551 of 288,000.
 - **Slow repair.** We blamed background threads that starve on shared cores. With a surplus, each wave of repairs took under 2 s.
 - **Blaming every signer that has not finished,** and not only a single one, changed no simulated maximum by more than 5 ms. Not kept.
-- **Five holders with recovering ones, for repaired keys.** The seeds exist 1.5 s after a zone's return, when its repair has nearly ended. Not built.
+- **Five holders with recovering ones, for repaired keys.** The seeds exist 1.5 s after a zone's return, when its repair has nearly ended. [Built later](signing-congestion.md).
 - **Less CPU for three holders.** Their profile is flat apart from the curve, where only 6 of 24 square roots are avoidable without a new message format. Not changed.
 - A replacement is ready only after 9 to 12 s, because its 47 setups are paced. Five holders sign meanwhile. Not changed.
 
