@@ -1,5 +1,6 @@
 //! What a layout change costs, and how its work yields to signing (R9).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
@@ -110,4 +111,47 @@ fn rebuild_during_the_moves_causes_no_query_per_key() {
     assert!(keys.iter().all(|key| list_shares(&cluster, NodeId(1), key.record.key_id).len() == 1));
     let query_count = queries.take().len();
     assert!(query_count < keys.len(), "{query_count} queries");
+}
+
+/// Returns how long a restarted holder needs for its ECDSA setups while its signing waits for a core.
+fn measure_setup_time(has_moves: bool) -> Duration {
+    let mut cluster = Cluster::with_node_count(8);
+    let ecdsa_key = cluster.create_key(Scheme::EcdsaSecp256k1);
+    let holder = ecdsa_key.record.holders[0];
+    let mut keys = std::iter::repeat_with(|| cluster.create_key(Scheme::Ed25519));
+    let key = keys.find(|key| key.record.holders.contains(&holder)).unwrap();
+    set_move_rate(&mut cluster, 1, 0);
+    if has_moves {
+        cluster.change_layout(&[], &ecdsa_key.record.holders[4..]);
+    }
+    cluster.run_for(5 * SECOND);
+    cluster.restart_node(holder);
+    let start = cluster.get_time();
+    while cluster.get_node(holder).is_warming_up() {
+        assert!(cluster.get_time() - start < 30 * SECOND, "the setups do not progress");
+        cluster.send_sign_request(holder, &key);
+        cluster.with_node(holder, |node| node.record_core_wait(LONG_WAIT));
+        cluster.run_for(SAMPLE_INTERVAL);
+    }
+    cluster.get_time() - start
+}
+
+#[test]
+fn setups_yield_to_signing_only_during_moves() {
+    let [usual, during_moves] = [false, true].map(measure_setup_time);
+    assert!(during_moves > 2 * usual, "{during_moves:?} during moves, and {usual:?} otherwise");
+}
+
+/// Each node of an added cell is in that state until half of its peers have linked.
+#[test]
+fn blank_node_that_expects_no_key_seldom_wakes_up_while_it_awaits_its_peers() {
+    let (mut cluster, node_id) = (Cluster::with_node_count(8), NodeId(1));
+    (5..=8).for_each(|id| cluster.crash_node(NodeId(id)));
+    cluster.replace_node(node_id);
+    let mut deadlines = BTreeSet::new();
+    for _ in 0..700 {
+        cluster.run_for(SECOND / 1000);
+        deadlines.insert(cluster.get_node(node_id).get_next_timeout());
+    }
+    assert!(deadlines.len() < 200, "{} timeouts within 700 ms", deadlines.len());
 }

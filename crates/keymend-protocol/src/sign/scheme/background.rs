@@ -81,7 +81,12 @@ impl Schemes {
 
     pub(super) fn start_pause(&mut self, context: &mut Context, cost: Duration) {
         let duration = cost.max(context.get_now() - self.pacer.started_at);
-        context.start_timer(MAX_PAUSE.min(PAUSE_FACTOR * duration), SigningTimer::PairJobs);
+        let mut pause = PAUSE_FACTOR * duration;
+        // R9: the setups of an added cell would leave no core for the burst of a failure.
+        if context.cluster.get_active_layouts().count() > 1 {
+            pause = context.throttle_interval(pause);
+        }
+        context.start_timer(MAX_PAUSE.min(pause), SigningTimer::PairJobs);
     }
 
     /// Ends the pause, and offers the slot to each peer in turn.
