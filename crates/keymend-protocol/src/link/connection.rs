@@ -6,7 +6,7 @@ use keymend_crypto::repair::MaskSeed;
 use rand::RngExt;
 
 use super::dial::{
-    dial_permanent_peers, dial_replacement_links, record_dial_failure, schedule_dial,
+    confirm_dial, dial_permanent_peers, dial_replacement_links, record_dial_failure, schedule_dial,
 };
 use super::erasure::ErasureAnswer;
 use super::gossip::{compare_cluster_state, deliver_when_merged};
@@ -47,6 +47,7 @@ pub(crate) fn handle_link_opened(context: &mut Context, link_id: LinkId, info: L
         public_key: info.public_key,
         seed: MaskSeed::from_bytes(*info.secret),
         dialed: info.dialed,
+        is_dial_unconfirmed: info.dialed.is_some(),
         opened_at: now,
         liveness: Liveness::new(now),
         format: info.format,
@@ -91,6 +92,9 @@ pub(crate) fn receive_frame(
     link.liveness.record_received_message(now, &message);
     if let Some(sender) = link.get_sender() {
         context.peer_health.entry(sender).or_default().record_load(now, load.into());
+    }
+    if link.is_dial_unconfirmed {
+        confirm_dial(context, link_id, state_tag, &message);
     }
     match message {
         Message::Link(LinkMessage::Heartbeat(heartbeat)) => {
@@ -298,7 +302,6 @@ fn adopt_link(
     let opened_at = link.opened_at;
     if link.dialed.is_some() {
         peer.dialer.record_success();
-        peer.dialed_boot_id = Some(process.boot_id);
     } else {
         peer.has_dialed = true;
     }

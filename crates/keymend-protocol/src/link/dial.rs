@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+use super::LinkMessage;
 use super::input::LinkTimer;
 use super::startup::{find_required_voters, list_required_cells};
 use crate::api::NodeState;
 use crate::event::Event;
 use crate::message::Message;
-use crate::{Action, Context, Instant, NodeId};
+use crate::{Action, Context, Instant, LinkId, NodeId};
 
 const MIN_DIAL_DELAY_MS: u64 = 25;
 /// With the transport's connect timeout, a healed partition is noticed within a second.
@@ -190,6 +191,26 @@ fn owes_dial(context: &Context, node_id: NodeId) -> bool {
         && links.cell_peers.contains(&node_id)
         && (links.peers.get(&node_id))
             .is_some_and(|peer| peer.dialed_boot_id != links.get_boot_id(node_id))
+        && links.find_link(node_id).is_none_or(|link| link.dialed.is_none())
+}
+
+/// D3: counts the dial of `link_id` if `message` shows that the other end has adopted that link.
+///
+/// A peer that still lacks an approval adopts no link, and this one can be closed before it has it.
+pub(super) fn confirm_dial(context: &mut Context, link_id: LinkId, tag: u64, message: &Message) {
+    let is_adopted = match message {
+        Message::Link(LinkMessage::Heartbeat(heartbeat)) => {
+            heartbeat.echo_us.is_some() && tag == context.gossip.get_tag()
+        }
+        message => !matches!(message, Message::Link(_)),
+    };
+    if let Some(link) = context.links.links.get_mut(&link_id)
+        && let Some(claim) = link.claim.filter(|_| is_adopted && link.is_authenticated)
+    {
+        link.is_dial_unconfirmed = false;
+        let peer = context.links.peers.entry(claim.node_id).or_default();
+        peer.dialed_boot_id = Some(claim.process.boot_id);
+    }
 }
 
 /// D3: counts the responsive cell peers that have not reached this process by its host name.

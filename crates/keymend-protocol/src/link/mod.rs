@@ -149,6 +149,8 @@ struct Link {
     public_key: PublicKey,
     seed: MaskSeed,
     dialed: Option<NodeId>,
+    /// Whether this node has dialed the link, and has yet to learn that the other end has adopted it.
+    is_dial_unconfirmed: bool,
     opened_at: Instant,
     liveness: liveness::Liveness,
     format: u8,
@@ -187,7 +189,7 @@ struct Peer {
     /// When a message other than a heartbeat was last sent or received.
     last_used_at: Instant,
     dialer: dial::Dialer,
-    /// The peer's latest process that a dial of this node has reached.
+    /// The peer's latest process that has adopted a link which this node has dialed.
     dialed_boot_id: Option<BootId>,
     /// Whether a dial of the peer has reached this process.
     has_dialed: bool,

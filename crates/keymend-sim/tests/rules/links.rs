@@ -293,3 +293,34 @@ fn refresh_uses_the_existing_tls_sessions() {
     cluster.refresh_key(NodeId(1), key.record.key_id).unwrap();
     assert!(sessions.take().is_empty());
 }
+
+/// D3: its peers close the links that they have dialed, if those of the replacement are preferred.
+#[test]
+fn replacement_with_a_host_name_becomes_ready_although_it_learns_of_its_approval_last() {
+    for seed in 0..4 {
+        let limits = Limits { resolves_host_names: true, ..Default::default() };
+        let mut cluster =
+            Cluster::start(ClusterOptions { seed, node_count: 12, limits, ..Default::default() });
+        let node_id = NodeId(1);
+        drop_messages(&mut cluster, move |_, recipient, message| {
+            recipient == node_id && matches!(message, Message::Link(LinkMessage::Changes { .. }))
+        });
+        cluster.crash_node(node_id);
+        cluster.start_blank_node(node_id);
+        cluster.sign_records(vec![cluster.propose_approval(node_id)]);
+        let changes = cluster.list_changes();
+        cluster.submit_changes(NodeId(2), &changes);
+        cluster.run_for(SECOND * 9 / 10);
+        cluster.clear_frame_hook();
+        let is_ready = |cluster: &Cluster| cluster.get_node(node_id).get_status().is_ready;
+        assert!(cluster.run_until(10 * SECOND, is_ready), "seed {seed}");
+        // Each new link starts with an introduction.
+        cluster.run_for(10 * SECOND);
+        let introductions = record_messages(&mut cluster, |_, _, message| match message {
+            Message::Link(LinkMessage::Heartbeat(heartbeat)) => heartbeat.introduction.clone(),
+            _ => None,
+        });
+        cluster.run_for(10 * SECOND);
+        assert_eq!(introductions.take().len(), 0, "seed {seed}: the nodes still dial");
+    }
+}
