@@ -153,10 +153,7 @@ impl ClusterStore {
         // T6: the stored state goes first, because it pins the newest link of the operator chain.
         let mut state = match base.as_slice() {
             [] => file.verify_changes()?,
-            base => std::thread::scope(|scope| {
-                scope.spawn(|| precompute_digests(base, &file.changes));
-                ClusterState::from_stored_changes(file.cluster_id, base, is_base_verified)
-            })?,
+            base => ClusterState::from_stored_changes(file.cluster_id, base, is_base_verified)?,
         };
         state.restore_vote_record(&recent)?;
         recent.retain(|change| !change.is_vote_record());
@@ -226,13 +223,6 @@ impl ClusterStore {
         self.stored_count = Some(self.changes.len());
         Ok(())
     }
-}
-
-/// Fills the caches of the changes' texts while another thread merges `base` from its start.
-fn precompute_digests(base: &[SignedChange], file_changes: &[SignedChange]) {
-    base.iter().rev().for_each(|change| _ = change.compute_digest());
-    base.iter().filter(|change| !change.is_entry()).for_each(|change| _ = change.parse_header());
-    file_changes.iter().for_each(|change| _ = change.compute_digest());
 }
 
 fn select_directory_format(cluster_version: &Version) -> u32 {
