@@ -71,7 +71,38 @@ Then it collapsed, with 90,953 and 91,434 late or failed.
 At 4932b60a, such a machine had a contended host. One run was ended after 150 s without a result (1,503 s of waiting for the host's cores). The other, with 143 s of steal time during the load,
 collapsed from the addition on: 134,560 of 144,101 requests were late or failed. **So the target is missed, and the final code has no run on a quiet machine.** The throttle does not see steal time, and its rising minimum may have prolonged that collapse.
 
-That run also had 34 alarms, the first of them `peer_misbehaved`. The run before all changes had 55; the three that were read said "layout 3 of the record is not in the cluster state". The cause was not examined.
+That run also had 34 alarms, the first of them `peer_misbehaved`. The run before all changes had 55; the cause was [a forced layout](bugs/forced-layout-caused-false-alarms.md).
+
+## The collapse at the replacement
+
+Wrong guess: a stall at the layout change. At full size on an idle EPYC with 32 cores and without IFMA, no request takes over 140 ms until the replacement at 13 s. Within that second the median rises to 0.3 to 1.1 s.
+
+The scaled scenario has half of the keys and of the rate on 16 cores of a shared EPYC, with all 96 nodes, and ends at 17 s. With IFMA and 36 s it collapsed once, under 21 s of steal time; two shorter runs passed, with at most 277 and 110 ms.
+With `arithmetic = "adx"` it collapses at the replacement, as at full size. Its profile, in cores, aligned with the load by the certificate checks:
+
+| Threads | The 5 s before the replacement | 1 to 3 s after it |
+|---|---|---|
+| Event loops | 7.0 | 10.2 |
+| Background threads: before, mostly the new cell's 1,128 ECDSA setups | 4.8 | 1.7 |
+| Load generator | 0.8 | 1.2 |
+| All, of 16 | 13.9 | 15.4 |
+
+The two approvals themselves cost about 0.5 core-seconds of certificate checks. The rest of the rise is flat: HTTP/2, TLS writes, page faults and request checks, which fits the hedges and new connections of the SDKs.
+The throttle should have left 30% of the cores idle for such a burst. It had stopped the moves (node 60 had 10 shares), but setups escaped it. **Their pause now follows the throttle while several layouts are active.**
+
+| Late or failed | Without that rule | With it |
+|---|---|---|
+| Scaled, of 33,908; alternating, one executable | 6,722; 6,470 | 0 (at most 241 ms); 5 (330 ms) |
+| Full size, of 144,101; one executable | No result within 110 s, with 60 s of waiting for the host | 18,028, from 13 to 19 s; none failed |
+| Full size, before [the planner's changes](signing-congestion.md) too | 90,905, to the end of the run | |
+
+**Cost.** At full size, the replaced node of the new cell was ready after 42 s; in the collapsed run, after 27 s. A request that needs a missing setup still expedites it.
+
+**The addition** costs about 16 core-seconds within 2.8 s, with IFMA: 2.4 for handshakes, 1.1 for the catalog's scans, and 1.3 for parsing and verifying cluster files and changes. Most of the rest is flat.
+One part was not: a blank node's range pass polled every millisecond until half of its peers had linked. Its timer took 0.9 core-seconds besides up to 48,000 wake-ups per second. Without expected keys it now polls every 50 ms; that gain was not timed.
+
+**Roofline.** Signing needs about 10 of the 32 cores. The two replacements need about 6 core-seconds, by estimate: 6,200 shares, 94 setups of about 40 ms and 2 certificates on 96 nodes and 128 SDKs. So the cores would suffice for no late request.
+**The target is missed.** What stands in the way is the 5 s after the replacement, in which all requests are slow although only 6% of the first ECDSA attempts use three holders. That run has no profile, so its cause is unknown.
 
 ## Heartbeats
 
@@ -98,3 +129,28 @@ With 500 nodes, the first change cost each node about 11 ms. That entry lists th
 copies of the state now share them. With 500 nodes, 50,000 keys and 1,200 signatures/s on the 22 cores, the first change then took 0.30 s with no late request (at most 245 ms), and the second 0.21 s (105 ms).
 Before, under a heavier profiler, the first took 0.57 s, and 61 requests were late.
 A run of 1,000 nodes at 4932b60a, on the contended host, was ended after 215 s without a result.
+
+### What a change costs a node
+
+From call graphs of 500 nodes at 200 signatures/s on 16 cores with IFMA, less the same time without a change. Each is µs per node:
+
+| Work | First change | A later one | Now |
+|---|---|---|---|
+| Signatures: 39 votes, the operators' twice, and the voters' checks | 1,430 | 1,290 | Unchanged. A batch with our subgroup check gains nothing for 39 different keys, by its operation count |
+| Parsing the change with all nodes again, because entry 0 lists it | 1,060 | | Removed |
+| Rewriting the stored base, because the process had not written yet | 1,010 | | Removed |
+| Selecting the voters from all members | | 170 | Kept with the layout |
+| HTTP, gossip, the append and wake-ups | about 2,500 | about 2,200 | Unchanged; flat |
+
+The three removed parts grow with the node count. Their gains were not timed by themselves. Full size, on an idle EPYC without IFMA, one run each:
+
+| Code | Late of 119,809 | Slowest | Enrollment; revocation | CPU per signature |
+|---|---|---|---|---|
+| With those changes | 16,905 | 1.1 s | 1.0; 1.9 s | 5,068 µs, and 5,148 in `one-cell-mix` |
+| Also with the planner's and the SDK's later changes | 20,364 | 1.9 s | 1.1; 2.0 s | 5,164 µs |
+
+The targets for the CPU and for a change (1,969 ms at most) are met. **The target of no late request is missed.** The second run had 1,040 in the first second of the load, whose cause is still not examined,
+3,837 at the enrollment, 3,715 at the revocation and 11,772 at the 3 replacements. Its rebuilds took 3.5 to 3.7 s against 2.0 s in the first, and the limit is 2 s.
+
+**Roofline.** Each node must verify 42 signatures and store the change: about 2.5 ms without IFMA, by estimate. With 31 nodes per core and 11 cores idle, that alone saturates the machine for 0.23 s, and a signature waits in several run queues.
+On separate machines it is a pause of 3 ms. Not built: spreading a change over the cells for a second. The submitter, the pushes and the heartbeats' tags would each need a delay, which would slow every revocation for the sake of one machine.

@@ -60,6 +60,8 @@ Reading and hashing the file once would take 0.5 s, and that needs a file format
 
 - **The start** misses 5 s by up to 1.1 s. Before the B-trees, the replay had 61% of its profile, parsing the stored state 14% and the cluster file 13%: 355 MB of JSON on one thread.
   Parsing that file beside the replay could save about 1 s; it was not built. Reading and hashing those bytes would take under 1 s. Reaching that needs a stored snapshot of the records instead of a replay.
+  A later profile of 5.1 s on an EPYC had 2.7 s of replay, 0.8 and 0.6 s for the two parses, and 0.5 s for comparing the cluster file. The replay parsed each listed change twice, and now does so once.
+  That and a thread which hashed the texts beside the replay showed no gain: 4.2, 4.8 and 5.0 s against 3.8, 4.9 and 4.0 s, alternately on 4 cores of a shared machine. The thread was removed (it is in bc2ce16d).
 - **A rotation** of serving nodes still delays a query by 21 to 37 ms. The event loop copies, zeroes, encrypts and encodes its 3.5 MB for votes and peers.
 - **A rotation that omits a change** derives all records again. That is in the job, but the profile shows about 100 ms of glibc's `malloc_consolidate` on the event loop,
   probably from freeing the old records. A node that does not serve also parses the rotation there. The first merge of a fork derives all records on the event loop.
