@@ -71,6 +71,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Requests without a quorum, and backlogs](outages.md)
 - [Outdated proposals: ties, omitted changes and old rotations](outdated-proposals.md)
 - [Queues and hedges under overload](overload.md)
+- [One client's overload, and the bulk window](bulk-window.md)
 - [Peer transport](peer-transport.md)
 - [Curve arithmetic without AVX-512 IFMA](portable-arithmetic.md)
 - [Checks that could not fail](power-loss.md)

@@ -115,7 +115,7 @@ near their minimum and the saturated machine's scheduler causes the delay. On 12
 With the factor 8, `combined/overload-and-zone-power-loss` went from 1,636 late to none, and `combined/main-job` (48 nodes on 32 cores) from 28,828 late and 1,395 failed to 3,568 late. Those are at the overload's
 start, and where a burst and a zone's power loss meet the batches' backlog. All its peer traffic passes the harness's proxy, and no profile separates that from the nodes.
 
-**Single requests have the same effect.** At 25,000/s on random keys, 5,975 of the other client's 10,070 requests were late. **This is open.** The commit "Protect each client from single requests
+**Single requests have the same effect.** At 25,000/s on random keys, 5,975 of the other client's 10,070 requests were late. The commit "Protect each client from single requests
 that overload many groups" lets the node's window follow the common delay while several clients are active, and a later commit takes it back. On 12 shared cores, in one run each, it left 274 late requests with the factor 4,
 and 109 with 8. It had three faults:
 
@@ -123,7 +123,7 @@ and 109 with 8. It had three faults:
 - A small batch starved beside the single requests, whose delay its window took for its own. Giving fewer than 32 waiting items half of the slots in use cured that.
 - Its own test passed before a change of the planner, and failed after it and that cure.
 
-The next attempt should keep separate samples for the batches.
+[bulk-window.md](bulk-window.md) has the solution that stayed.
 
 ## A restart of all nodes
 

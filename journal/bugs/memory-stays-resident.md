@@ -23,4 +23,13 @@ A third attempt trimmed only when `mallinfo2` showed unused resident pages, and 
 and `munlockall` and `mlockall` walk every page, whose pause on a node with a million shares is unknown. A probable part of the rest is the top of the other threads' heaps. glibc shrinks
 those itself with `MADV_DONTNEED`, which fails while the pages are locked, and `malloc_trim` no longer sees them.
 
+**Size.** Five nodes on 2 cores got two overloads of 15,000 batch items/s for 4 s. Each node's anonymous memory went from 11 or 12 MiB to between 34 and 37, and then to 42 or 43. None of it returned.
+The ideal is the first figure, plus the VOLE pools that the load has enlarged. The limits on open requests and unsent responses, 48 MiB each, bound that part whatever the number of shares.
+
+Each node also had 38 to 40 MiB of file pages, which the nodes of a machine share. They include the code that is [collapsed into huge pages](../signing-cpu.md). That probably explains why `brief`'s resident size rose from 59 to 80 MB;
+the file pages of the earlier build were not measured.
+
+**Not tried.** Linux 5.18 has `MADV_DONTNEED_LOCKED`, which needs no unlocking, but glibc does not use it. A node could allocate its free blocks, discard their pages with it, and free them again. That reaches only the calling thread's heap,
+so by the second attempt's figures it would miss the test's bound too.
+
 **Test.** `process::known_issues::resident_memory_falls_after_an_overload`.
