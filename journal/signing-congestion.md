@@ -36,7 +36,8 @@ An idle 32-core EPYC without IFMA; the commits alternated. The change is eff0872
 | `zone-rebuild-burst` | Not run; 1,060 at an earlier commit | 0, with a maximum of 295 ms |
 | `zone-faults-in-turn` | Not run; 0 at an earlier commit | **2**; see the subtraction below |
 
-The first three rows were not repeated after the subtraction was removed, and the full `tests/upgrade/run` was not repeated at the load of the brief.
+Without the subtraction, at 79dbac28 and on such a machine, `zone-faults-in-turn` and `hot-key` had no late request in one run each, with maxima of 187 and 83 ms.
+The first three rows were not repeated, and the full `tests/upgrade/run` was not repeated at the load of the brief.
 
 **A slow zone on busy cores may have become worse.** `zone-faults-in-turn` at 2,600/s on 16 cores, with 7 to 11 s of steal time, had 564 late requests at 79dbac28 and 113 at d988007a, in one run each.
 The first of them came 21 ms after the zone became slow, instead of 189 ms, which fits hedges that wait for the core delay. The commits also differ in other changes. An earlier run at 79dbac28 got only half
