@@ -41,6 +41,29 @@ needs a test that drains that cell. Former holders now announce a restored key, 
 Two guesses were wrong. `--quick` only shows that a patch applies and that its test exists, not that the test fails. And one
 successful kill does not show that a test kills reliably.
 
+## 686 mutations in one build
+
+After a149739e, `mutations/run` had not finished its baseline in 12 minutes on a shared machine. A script, which is not in the repository, therefore copied each mutated function body
+into a scratch tree, behind a test of an environment variable. One build then served 642 mutations, whose tests took 14 minutes with 3 jobs. Each test first passed without its mutation.
+A constant was shadowed in the functions of its file, which misses its uses in other files. Nine mutations were applied as usual, up to 5 unrelated ones in one build.
+
+All 686 ran, and each is now killed. Most ran only at a149739e, and the others at later commits up to 71357b71. No product bug was found, but **5 did not compile and 27 survived**:
+
+| Count | Cause | Repair |
+|---|---|---|
+| 2 | The entry node never asked the lying holders, so the test of P8 checked nothing | The first 2 answers to each request lie, and the test counts them |
+| 7 | The catalog, or another wait, hid the rule of a recovery or a retirement | The tests drop the catalog's messages, last longer or use replaced nodes |
+| 4 | The test did not reach the rule: a state without nodes, a replayed plan with a new time, too few steps of a batch, and a bound of 12 for values of 8 and 11 | Corrected or stricter tests |
+| 4 | No test depended on the rule | New tests; 2 of them are unit tests of the VOLE pool |
+| 4 | Another test detects the mutation | It names that test |
+| 2 | Other code now makes the decision | The mutation edits that code |
+| 4 | Further guards have the same effect | The mutation removes them too |
+
+The last 6 leave gaps. No mutation shows that a test depends on `has_announced_fault` or `may_be_saturated`. No test was found that fails if only one of these guards goes:
+`erase_voles` after a suspension, the last condition of `scan_keys`, or the check of the node's state in `is_key_destroyed`.
+
+`--quick` passed throughout, because a replacement can name a field that no longer exists. Generating the switches in `mutations/run` would make a full run cheap enough for each release.
+
 ## The simulator and the known key losses
 
 The three protocol variants that lose a key in the abstract model, and a fourth, each fail a directed test. The random
