@@ -8,6 +8,90 @@ the status fields and the causes of violations, and wrote the two P4 fixes below
 Its clients use plain HTTP, enter through any node, faulty ones included, and never retry a signature. That choice found
 all three product bugs: the SDK sends each request straight to a holder of the newest layout, and retries.
 
+## The check at the end of 0.2.0-alpha.4
+
+A model tester who had written none of the product aimed at the mechanisms that no independent check had covered. This is a model's check, not an audit.
+**No run had an invalid signature, a wrong share, a leak, a lost key or a missing audit row.**
+
+### Promises and their checks
+
+[`extended.py`](../tests/promises/README.md#slow-and-partial-failures-the-sdk-and-maintenance) records plain HTTP clients and the SDK side by side. The brief's promises are P1 to P6 of
+[guarantees.md](../docs/internals/guarantees.md), and its 300 ms.
+
+| Mechanism | Promise | What the record must show |
+|---|---|---|
+| SDK routing, planner, forwarder | P1, P4, S1, S7; each call ends within its timeout | Under 10 kinds of slow or partial failure, each request with 3 healthy holders succeeds, through the SDK and through any healthy node without a retry. Signatures verify, also of Ed25519 children, and no nonce repeats |
+| Names, listings, catalog | I4, L2, S7 | Two racing clients get one key per name; each listing has every confirmed key once |
+| Rebuild by ranges, deferred share checks | P2, P5, R7, R11 | 22,000 shares return byte for byte from restarting or slow helpers, also beside refreshes. A helper with wrong shares beyond its first 16,384 exits, and never reports a complete recovery. A killed replacement has as many shares as it reported |
+| Audit ring, `audit query` | T4 | After kills of all nodes, also with stalled disks, the query finds every signature without the logs of 2 nodes, and no row that nobody requested |
+| Moves and their throttle | L4, V1, V5, P7 | Moves at the default rate end beside degraded zones; every key signs, and no old share remains |
+| Scheduled refresh | The exit codes and the age in the runbook | A pass beside a dead holder exits with 4. After exit code 0, no earlier key is due |
+| Reseal | D4 | After 25 kills of the command at increasing delays, the shares are unchanged, and the old key opens none |
+| Import, backup, restore | P9, I3, X3 | With each command and a node killed, 300 imported and 300 created keys return after the loss of 3 and of 5 disks, with their IDs and disablings |
+
+FINAL
+
+### Before the freeze
+
+| Run | Commit of the nodes | Result |
+|---|---|---|
+| `extended.py`: seed 1, and `maintenance` with seeds 2 and 3 | d988007a | No violation; 87,314 signatures. Seed 1 stalled only syncs, see below |
+| The other parts with seed 2 | 4e8bd5df | No violation; 48,214 signatures |
+| `record.py`, seeds 6101 and 6102, while a second thread degraded a random node for up to 3 s, every 5 s | 4e8bd5df | 54 faults and 56,054 signatures at load averages above 100. `check_shutdowns` reported 2 `unavailable`. They were right: two holders were killed, and the added thread had cut a third |
+| `node reseal` with a kill or `EIO` at each write, sync, rename, removal and `mkdir`, through `strace` | d988007a | In all 88 cases exactly one key started the node, with every share and the cluster state. Twice the command exited with 0 despite `EIO` in block 0 of the share file |
+| `refresh schedule` with disabled, frozen, destroyed and lost keys, missing permissions, and a holder down for 32 s | d988007a | Right exit codes. The age metric was within 0.1 s of the oldest version in 14 samples |
+| `audit query` with 160 filters, against 330 recorded requests | d988007a | Equal. An edited log gives exit code 4. Without the rings it lacks 2 rows, and with every log also cut in half 167, both with exit code 0: the documented limits of a copy without `.ring` and of a truncated tail |
+| `backup restore --part`, 3 parts proposed at once and run out of order | d988007a | All 52 lost keys signed again |
+
+Python cannot judge latency, so these figures are only upper bounds. On idle cores, none of the 14,451 single requests with a quorum in `degradations` took over 300 ms with seed 1.
+With seed 2, two HTTP requests did, by up to 140 ms, while 3 of 9 nodes flapped and a fourth was rebuilt. Their cause was not traced.
+
+**The tester's mistake.** The first stalled disk delayed only `fsync` and `fdatasync`. The ring writes with `O_DSYNC`, so no node ever signed ahead of its log, and the check of a kill
+during a stall was empty. The missing warning in the nodes' logs showed that. Writes now stall too, except those through `io_uring`, which half of the nodes use.
+
+### The reproductions of earlier bugs
+
+The 98 scripts that showed the bugs of b1e4f9b ran against d988007a. 89 passed unchanged, 4 of them once their tools or an old executable were present.
+
+| Scripts | First result | Explanation |
+|---|---|---|
+| `backup/2`, `backup/6`, `backup/9`, `backup/10`, `formats/11` | The set-up failed | They lose 3 or more of 5 or 6 disks, so the survivors take the replacements only from their cluster files (T12). They pass with the runbook's copy of that file and `cluster sync` |
+| `recovery/5` | The set-up failed | With 2 of 6 nodes down, `layout add-nodes` needs `--accept-key-loss` (T10). It passes with that |
+| `backup/13` | The set-up failed | `key enable --offline` is now refused. It passes with the report's other trigger, an offline `layout set-rate` |
+| `clients/10` | **`BUG`**: reads took 9.9 s; none failed | CPU starvation: 2 cores at a load average of 100. On idle cores it passes with 0.62 s, against 0.38 s in its control |
+| `governance/16` | The set-up failed | It tests `examples/ethereum_cosigner.py`, which is removed. Not run |
+
+Of the 6 scripts for 35302c95, run against 4e8bd5df, 4 pass. The first prints `BUG`: a drained node with a stalled disk blocks `layout retire`, a [known issue](../docs/known-issues.md) with its test.
+The sixth, with 150 concurrent batches, printed `BUG` at a load average of 140 and passed twice on idle cores. There it signed only 22 and 26% of the rows; nearly all others were `overloaded`.
+
+### The leak scan
+
+| New since 35302c95 | How the scan covers it |
+|---|---|
+| Audit ring, catalog, certified log, published proposals | A planted share passes through the nodes into each, as a message, a namespace or a client's name, and must be found there |
+| Erasure certificates | A key is destroyed before the frames, stores and memory are searched |
+| Packed entries | They are in the memory images, where a share is allowed only on its holder |
+| Resealed files | A resealed copy is searched as stored and unsealed |
+| Derived keys | 20 children per scheme sign. Their private keys and shares are secrets; each private key must match the public key that signed |
+| VOLE seeds | The tap has each setup's zero-sharing seed and the first 32 bytes of its OT seeds. That finds a copy of the array, but not a single seed of 16 bytes |
+
+The scenario also gained an import, a backup, single repairs and moves. To see it fail, a script copied real secrets from the tap into a node's directory during a run:
+a share, 2 setup seeds and the child keys of 274 Ed25519 keys. The scan reported 23 leaks: the share, both seeds, and 20 children, which is as many as it derives.
+
+### Upgrades and installation
+
+The fixtures cover all five releases: every share loads without a repair, and every key signs. That of 0.1.0 was written by b613d246, so 4050c35 and 35302c95 were also built.
+Each created and refreshed 150 keys on 7 nodes, which were killed and started on the new release. The 750 shares were unchanged, and every key signed, also after a replacement and a refresh.
+`tests/upgrade/from-alpha-3` passed. `.ci/install` already installs from a git URL, so the tester did not repeat that.
+
+### Not covered
+
+- The brief's 48 nodes at 4,000 signatures/s, the 300 ms, separate machines, and a real power loss. These clusters had 5 to 13 nodes, one cell, and at most about 500 signatures/s.
+- Delay without a queue: the kernel had no `netem`. A sender learns at once of a packet that `tc` drops, which differs from a loss on the path.
+- How far the move throttle slows down, and whether it protects latency. Only the end of the moves was checked.
+- Corrupt nodes other than one with wrong shares, wrong clocks, the TypeScript SDK, the gateway, the co-signer, and a restore into a new cluster beyond the scripts above.
+- `extended.py` and `keys.scan_maintenance` do not run in CI.
+
 ## The runs for 0.2.0-alpha.2
 
 A model that had written none of the code repeated the check with release binaries of `d7b7e98`, and of `a254258`, which fixes the first two
