@@ -29,7 +29,33 @@ A model tester who had written none of the product aimed at the mechanisms that 
 | Reseal | D4 | After 25 kills of the command at increasing delays, the shares are unchanged, and the old key opens none |
 | Import, backup, restore | P9, I3, X3 | With each command and a node killed, 300 imported and 300 created keys return after the loss of 3 and of 5 disks, with their IDs and disablings |
 
-FINAL
+### On the frozen code
+
+These ran once each on 5aab5b47, side by side on 16 cores, with a build of the dev profile.
+
+| Run | Result |
+|---|---|
+| `extended.py --seed 7`: 28 faults, in 5.5 minutes on 8 cores | No violation |
+| `record.py --seed 6107`: 27 faults, on 4 cores | No violation in 33 checks |
+| `scenarios/leak-scan.toml` | 511 MB searched for 60,659 secrets. No leak; all 118 planted ones were found |
+| 97 [reproductions](#the-reproductions-of-earlier-bugs) | 96 pass. `signing/9` printed `BUG`, see below |
+| [Upgrades](#upgrades-and-installation) from executables of 4050c35 and 35302c95 | Passed |
+
+| Observations | `extended.py` | `record.py` |
+|---|---|---|
+| Verified signatures | 48,310 | 53,172 |
+| Requests with a quorum that had to succeed | 44,931 | 48,014 |
+| Stored shares on their committed polynomial | 187,887 | 16,897 |
+| Reported shares found on disk | 22,073 | 75,279 |
+| Confirmed keys that sign in the end | 964 | 1,758 |
+| Signatures that `audit query` found, in each of 3 queries without 2 nodes' logs | 41,414 | |
+
+In `degradations` and `maintenance`, one of 15,382 single requests with a quorum was late: an HTTP request took just over 300 ms.
+
+### The one product bug
+
+**`get_or_create_key` took 12.2 s with a timeout of 10 s**, in `maintenance` with seed 4 at 1c00f8ba. Its read of the name waited beside two stalled disks, and the creation then got a new timeout.
+The Rust docstring said so, but the SDK's page promises one timeout per call. The simulator showed 15.1 s. Fixed in 348a3481; the test is `creation_by_name_ends_within_its_timeout_after_a_slow_read`.
 
 ### Before the freeze
 
@@ -37,6 +63,7 @@ FINAL
 |---|---|---|
 | `extended.py`: seed 1, and `maintenance` with seeds 2 and 3 | d988007a | No violation; 87,314 signatures. Seed 1 stalled only syncs, see below |
 | The other parts with seed 2 | 4e8bd5df | No violation; 48,214 signatures |
+| `extended.py`, three parts each with seeds 4 and 5 | 1c00f8ba; 79dbac28 | The bug above, and no other violation; 94,213 signatures |
 | `record.py`, seeds 6101 and 6102, while a second thread degraded a random node for up to 3 s, every 5 s | 4e8bd5df | 54 faults and 56,054 signatures at load averages above 100. `check_shutdowns` reported 2 `unavailable`. They were right: two holders were killed, and the added thread had cut a third |
 | `node reseal` with a kill or `EIO` at each write, sync, rename, removal and `mkdir`, through `strace` | d988007a | In all 88 cases exactly one key started the node, with every share and the cluster state. Twice the command exited with 0 despite `EIO` in block 0 of the share file |
 | `refresh schedule` with disabled, frozen, destroyed and lost keys, missing permissions, and a holder down for 32 s | d988007a | Right exit codes. The age metric was within 0.1 s of the oldest version in 14 samples |
@@ -55,13 +82,14 @@ The 98 scripts that showed the bugs of b1e4f9b ran against d988007a. 89 passed u
 
 | Scripts | First result | Explanation |
 |---|---|---|
-| `backup/2`, `backup/6`, `backup/9`, `backup/10`, `formats/11` | The set-up failed | They lose 3 or more of 5 or 6 disks, so the survivors take the replacements only from their cluster files (T12). They pass with the runbook's copy of that file and `cluster sync` |
+| `backup/2`, `backup/6`, `backup/9`, `backup/10`, `formats/11` | The set-up failed | They lose 3 or more of 5 or 6 disks, so the survivors take the replacements only from their cluster files (T12). In a copy, which a second model read, they pass with the runbook's copy of that file and `cluster sync` |
 | `recovery/5` | The set-up failed | With 2 of 6 nodes down, `layout add-nodes` needs `--accept-key-loss` (T10). It passes with that |
 | `backup/13` | The set-up failed | `key enable --offline` is now refused. It passes with the report's other trigger, an offline `layout set-rate` |
 | `clients/10` | **`BUG`**: reads took 9.9 s; none failed | CPU starvation: 2 cores at a load average of 100. On idle cores it passes with 0.62 s, against 0.38 s in its control |
+| `signing/9` | It passed, but on 5aab5b47 printed **`BUG`**: 67 of a second client's 160 requests were `overloaded` | That run shared 4 cores with 7 other scripts, and the script sends 8,000 requests/s. On 4 idle cores none failed, in 2 runs each of four builds, 5aab5b47 included. So it is probably the [known issue](../docs/known-issues.md) of far too little CPU |
 | `governance/16` | The set-up failed | It tests `examples/ethereum_cosigner.py`, which is removed. Not run |
 
-Of the 6 scripts for 35302c95, run against 4e8bd5df, 4 pass. The first prints `BUG`: a drained node with a stalled disk blocks `layout retire`, a [known issue](../docs/known-issues.md) with its test.
+Of the 6 scripts for 35302c95, run against 4e8bd5df, 4 pass, as they do on 5aab5b47. The first prints `BUG`: a drained node with a stalled disk blocks `layout retire`, a [known issue](../docs/known-issues.md) with its test.
 The sixth, with 150 concurrent batches, printed `BUG` at a load average of 140 and passed twice on idle cores. There it signed only 22 and 26% of the rows; nearly all others were `overloaded`.
 
 ### The leak scan
@@ -80,7 +108,7 @@ a share, 2 setup seeds and the child keys of 274 Ed25519 keys. The scan reported
 
 ### Upgrades and installation
 
-The fixtures cover all five releases: every share loads without a repair, and every key signs. That of 0.1.0 was written by b613d246, so 4050c35 and 35302c95 were also built.
+The fixtures cover all five releases: every share loads without a repair, and every key signs. The tester ran them shortly before 4e8bd5df, and CI repeats them. That of 0.1.0 was written by b613d246, so 4050c35 and 35302c95 were also built.
 Each created and refreshed 150 keys on 7 nodes, which were killed and started on the new release. The 750 shares were unchanged, and every key signed, also after a replacement and a refresh.
 `tests/upgrade/from-alpha-3` passed. `.ci/install` already installs from a git URL, so the tester did not repeat that.
 
