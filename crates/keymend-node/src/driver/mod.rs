@@ -364,12 +364,8 @@ impl Driver {
 
     /// Runs the signing jobs that fit into this turn, and returns the time afterwards.
     fn run_jobs(&mut self) -> Instant {
-        if *MICRO && self.scheduler.count_signing_jobs() == 0 {
-            return Instant::now();
-        }
         let start = self.update_time();
         let mut now = start;
-        let mut first_count = self.scheduler.count_signing_jobs();
         while let Some(job) = self.scheduler.take_inline_job(
             now - start,
             self.pacer.get_wake_interval(),
@@ -380,10 +376,6 @@ impl Driver {
             self.scheduler.record_duration(now - job_start);
             self.handle_completion(completion);
             self.execute_actions();
-            first_count = first_count.wrapping_sub(1);
-            if *EARLY && first_count == 0 && self.scheduler.count_signing_jobs() > 0 {
-                self.execute_releases(now);
-            }
         }
         now
     }
@@ -424,8 +416,3 @@ impl Driver {
         self.status_log.log_status(now, || self.node.get_status());
     }
 }
-
-static EARLY: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("EARLY").is_ok());
-pub(crate) static MICRO: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("MICRO").is_ok());

@@ -96,10 +96,6 @@ impl<J: Send + 'static, R: 'static> Scheduler<J, R> {
         Some(job)
     }
 
-    pub fn count_signing_jobs(&self) -> usize {
-        self.signing_jobs.len()
-    }
-
     /// Records how long an inline job took.
     pub fn record_duration(&mut self, duration: Duration) {
         // A preempted job must not distort the mean.
@@ -111,9 +107,6 @@ impl<J: Send + 'static, R: 'static> Scheduler<J, R> {
     /// R9: concurrent recoveries share their helpers, so each node then uses one background thread.
     /// See `journal/zone-loss.md`.
     pub fn submit_remaining_jobs(&mut self, has_concurrent_recoveries: impl FnOnce() -> bool) {
-        if *super::MICRO && self.background_jobs.is_empty() && self.signing_jobs.is_empty() {
-            return;
-        }
         if !self.background_jobs.is_empty() {
             self.background_pool.set_sequential(has_concurrent_recoveries());
         }

@@ -40,13 +40,7 @@ impl SendQueue {
         let mut segment = self
             .segments
             .pop_back_if(|segment| segment.len() < SEGMENT_LENGTH)
-            .unwrap_or_else(|| {
-                Vec::with_capacity(if *crate::driver::MICRO {
-                    1024
-                } else {
-                    INITIAL_SEGMENT_CAPACITY
-                })
-            });
+            .unwrap_or_else(|| Vec::with_capacity(INITIAL_SEGMENT_CAPACITY));
         let start = segment.len();
         segment.extend_from_slice(&[0; HEADER_LENGTH]);
         encode_frame(&mut segment);

@@ -96,11 +96,7 @@ impl Link {
             self.tls.process_new_packets().map_err(io::Error::other)?;
         }
         // S9: rustls decrypts in place and reuses that buffer. It lends its unused part to a reader.
-        let length = if *crate::driver::MICRO { buffer.filled().len() } else { usize::MAX };
-        let _ = self.tls.read_tls(&mut BufferVisitor(|unused: &mut [u8]| {
-            let end = length.min(unused.len());
-            unused[..end].fill(0)
-        }));
+        let _ = self.tls.read_tls(&mut BufferVisitor(|unused: &mut [u8]| unused.fill(0)));
         if has_read && buffer.filled().is_empty() {
             return Err(ErrorKind::UnexpectedEof.into());
         }

@@ -188,39 +188,6 @@ impl Schemes {
         let cost = estimate_job_cost(&request);
         self.get_or_insert_peer(coordinator).backlog += cost;
         let record = Arc::clone(&version.record);
-        if *super::SPLIT >= 1 {
-            return self.start_signing_job(context, cost, move || {
-                let target = match verify_request(&check, &request, &record.descriptor) {
-                    Ok(target) => target,
-                    Err(error) => {
-                        return SchemeResult::FrostShare(ShareResult {
-                            coordinator,
-                            attempt_id,
-                            request,
-                            record,
-                            result: Err(Refusal::Rejected(error)),
-                        });
-                    }
-                };
-                let event = build_signed_event(&request, &record, proposal.quorum);
-                SchemeResult::Verified(Box::new(move |schemes, context| {
-                    context.record_authorization(&request, &event);
-                    schemes.start_signing_job(context, cost / 2, move || {
-                        let result = build_package(&proposal, &target, &commitments)
-                            .and_then(|package| sign_share(&package, &version.share, nonce))
-                            .map(|share| (share, event))
-                            .map_err(|_| Refusal::CheckFailed);
-                        SchemeResult::FrostShare(ShareResult {
-                            coordinator,
-                            attempt_id,
-                            request,
-                            record,
-                            result,
-                        })
-                    });
-                }))
-            });
-        }
         let work = move || {
             let target = verify_request(&check, &proposal.request, &version.record.descriptor)
                 .map_err(Refusal::Rejected)?;

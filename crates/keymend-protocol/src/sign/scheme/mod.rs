@@ -59,7 +59,6 @@ pub(crate) enum SchemeResult {
     FiveHolder(five_holder::FiveHolderResult),
     Nonces(nonce::NonceBatch),
     FrostShare(frost::ShareResult),
-    Verified(Box<dyn FnOnce(&mut Schemes, &mut Context) + Send>),
     Setup(setup::SetupResult),
     Refill(refill::RefillResult),
     /// The result of a paced job, with its cost.
@@ -120,7 +119,6 @@ impl Schemes {
             SchemeResult::FiveHolder(result) => self.handle_five_holder_result(context, result),
             SchemeResult::Nonces(batch) => self.send_commitments(context, batch),
             SchemeResult::FrostShare(result) => self.release_frost_share(context, result),
-            SchemeResult::Verified(next) => next(self, context),
             SchemeResult::Setup(result) => self.finish_setup_job(context, result),
             SchemeResult::Refill(result) => self.finish_refill_job(context, result),
             SchemeResult::Paced(cost, result) => {
@@ -214,6 +212,3 @@ impl Schemes {
         require_equal("the signing backlog", self.backlog, Duration::ZERO)
     }
 }
-
-pub(super) static SPLIT: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("SPLIT").map_or(0, |v| v.parse().unwrap()));

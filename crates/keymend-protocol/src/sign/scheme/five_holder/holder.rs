@@ -161,29 +161,6 @@ impl Schemes {
         };
         state.sessions.entry(coordinator).or_default().insert(id.attempt_id, Box::new(session));
         self.record_ecdsa_demand(context, &record, 1);
-        if *crate::sign::scheme::SPLIT >= 2 {
-            use crate::sign::scheme::SchemeResult;
-            self.start_signing_job(context, 2 * ROUND_COST, move || {
-                match verify_request(&check, &request, &record.descriptor) {
-                    Err(error) => {
-                        SchemeResult::FiveHolder(FiveHolderResult::HolderPoint(handle, Err(error)))
-                    }
-                    Ok(target) => SchemeResult::Verified(Box::new(move |schemes, context| {
-                        let Some(session) = schemes.five_holder.find_job_session(handle) else {
-                            return;
-                        };
-                        context.record_authorization(&session.request, &session.event);
-                        schemes.start_signing_job(context, ROUND_COST, move || {
-                            FiveHolderResult::HolderPoint(
-                                handle,
-                                Ok(run_round1(target, get_digest(&request))),
-                            )
-                        });
-                    })),
-                }
-            });
-            return Ok(());
-        }
         self.start_signing_job(context, 2 * ROUND_COST, move || {
             let target = verify_request(&check, &request, &record.descriptor);
             FiveHolderResult::HolderPoint(
@@ -206,9 +183,7 @@ impl Schemes {
             Err(error) => return self.five_holder.reject_request(context, handle, error),
         };
         let Some(session) = self.five_holder.find_job_session(handle) else { return };
-        if *crate::sign::scheme::SPLIT < 2 {
-            context.record_authorization(&session.request, &session.event);
-        }
+        context.record_authorization(&session.request, &session.event);
         let nonce = session.signer.insert(signer).get_message();
         let peers = session.peers;
         self.broadcast_point(context, handle.id, &peers, nonce);
