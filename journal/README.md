@@ -64,6 +64,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Many clients](many-clients.md)
 - [Routing and hedging by measured response times](measured-response-times.md)
 - [Two general rules for ties and omitted changes](merge-rules.md)
+- [The missed targets of cost and latency](missed-cost-targets.md)
 - [Model review of the cryptography, the store and the peer protocol](model-review.md)
 - [Mutations: evidence that the tests can fail](mutations.md)
 - [The submitter's side of a commit](operator-library.md)
@@ -72,6 +73,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Outdated proposals: ties, omitted changes and old rotations](outdated-proposals.md)
 - [Queues and hedges under overload](overload.md)
 - [One client's overload, and the bulk window](bulk-window.md)
+- [Gains of a few percent, measured with paired clusters](paired-clusters.md)
 - [Peer transport](peer-transport.md)
 - [Curve arithmetic without AVX-512 IFMA](portable-arithmetic.md)
 - [Checks that could not fail](power-loss.md)

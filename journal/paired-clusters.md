@@ -7,7 +7,7 @@
 ## Method
 
 Each variant had its own cluster, and 3 or 4 of them ran **at the same time** on 16 cores of a Zen 5 with IFMA, while compilers used the host's other 16. Each round started them in a random order, from a new copy of each executable.
-The tables give the mean ratio to the unchanged build within a round, and the range of the rounds. Two identical variants differed by 1% in the CPU time of a creation, and by 4% in that of a repair.
+The tables give the mean ratio to the unchanged build within a round, and the range of the rounds. The series with 4,000 keys shared 8 cores with the compilers. In it, two identical variants differed by 1% in the CPU time of a creation, and by 4% in that of a repair.
 
 **Each variant needs its own file.** The first series showed 7% for the linker's order of functions, in 4 rounds of 4, and a second one showed 6%. In both, a further variant ran the same file with other allocator settings.
 Twice as many nodes then shared that code, which was all that distinguished the faster variants: with separate copies, the gain was 1%. So about 6% of a signature's CPU time depends on how warm the code is in the shared caches.

@@ -60,5 +60,5 @@ two indexes with the same keys (48). A share takes 1.1 KB, so **the target of 1 
 ## Memory after long signing
 
 With 6,250 shares per node, steady signing levels off at 67 MB, within the target of 64 MB plus the VOLE pools' bound of 19 MB. But each
-overload raised it, to 149 MB at most, and it stayed there ([performance.md](../docs/reference/performance.md#memory-per-share)). Whether glibc or the
+overload raised it, to 149 MB at most, and it stayed there. Whether glibc or the
 capacity of queues holds that memory is not known. `malloc_trim` cannot release locked pages inside the heap, so it was not tried.

@@ -79,7 +79,7 @@ but would also make all nodes of one machine busy at once. A longer sleep of an 
 
 ## Result
 
-[Against 35302c95](../docs/reference/performance.md#scenarios), with the audit log's ring and the 20 messages, `brief` took 2,487, 2,489 and 2,506 µs instead of 3,644, 3,720 and 3,735, without IFMA.
+[Later profiles](missed-cost-targets.md) have the final figures. Against 35302c95, with the audit log's ring and the 20 messages, `brief` took 2,487, 2,489 and 2,506 µs instead of 3,644, 3,720 and 3,735, without IFMA.
 Its maxima were 21, 17 and 59 ms; the cause of the last was not examined. These got worse:
 
 | | 35302c95 | b71591ed |
@@ -155,8 +155,8 @@ With IFMA, a quarter of `givre`'s time is 302 µs, of which our cryptography tak
 | The protocol's handlers | 9% |
 | Tokio, `epoll_wait` and the rest | 13% |
 
-The audit log alone exceeds what either target leaves, so no tuning reaches them at this rate. Only requests that share their HTTP call, client signature and audit record could. Key creation and the repair of a share were measured,
-but not profiled again.
+The audit log alone exceeds what either target leaves, so no tuning reaches them at this rate. Only requests that share their HTTP call, client signature and audit record could. [Key creation and repair](missed-cost-targets.md#the-ratios-to-the-libraries)
+were profiled later.
 
 ## Two series of `brief` without IFMA
 
