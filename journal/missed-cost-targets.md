@@ -50,7 +50,7 @@ IFMA saves only 6%, a disk that costs nothing 7%, and twice as many nodes on one
 
 **Attempts.** [An earlier sync](paired-clusters.md#the-custody-mix) gains 3.4%, which is not enough. With IFMA, 24 nodes at half the rate had medians of 1.9 and 2.2 ms.
 
-**In the way.** The median on tmpfs is only 14% lower. The rest is the cold code above, behind about 8 wake-ups in series, two of them in the load generator. [The maxima](signing-cpu.md#the-maxima) followed the replacement's approval when they were last traced.
+**In the way.** The median on tmpfs is only 14% lower. The rest is the cold code above, behind 8 to 10 wake-ups in series, as counted from the hand-offs, including those of the load generator. [The maxima](signing-cpu.md#the-maxima) followed the replacement's approval when they were last traced.
 
 ## The ratios to the libraries
 
@@ -65,7 +65,7 @@ The budget is the library's time divided by the target. This table has the faste
 | Ed25519 creation | 1.1; 3 | 9,950 | 3,320 | 861 | 1,400 |
 | BIP-340 creation | 0.6; 3 | 5,420 | 1,810 | 917 | 1,450 |
 
-**ECDSA** has the profile, the attempts and the obstacle of `brief`. With [three holders](three-holder-capacity.md), cryptography is 42%, its largest function has 7%, and the cluster is within 1.6 times its bound.
+**ECDSA** has the profile, the attempts and the obstacle of `brief`. With [three holders](three-holder-capacity.md), cryptography is 42%, and the cluster is within 1.6 times its bound.
 
 **Ed25519 and BIP-340.** The bounds exceed the budgets unless signatures share their packets and ring writes. They do near saturation, with 2 to 3 segments each, but the audit log and the kernel then still take 210 and 270 µs, where the budgets leave 160 and 150.
 Only requests that share their HTTP call, client signature and audit record could fit. [Allocators](paired-clusters.md#other-workloads), [pacing and inline jobs](event-loop.md) and [the arithmetic](curve-arithmetic.md) were the attempts.
