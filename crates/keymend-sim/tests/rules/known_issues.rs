@@ -1,6 +1,7 @@
 //! The open bugs of `docs/known-issues.md`. Each test expects its failure.
 
-use keymend_protocol::api::{ErrorCode, Operation};
+use keymend_protocol::api::{ErrorCode, Operation, Response};
+use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::message::Message;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::Cluster;
@@ -71,4 +72,42 @@ fn listing_succeeds_while_three_rebuilt_nodes_copy_the_catalog() {
     cluster.run_for(30 * SECOND);
     assert_eq!(list_keys(&mut cluster).unwrap().len(), 1);
     assert!(result.is_ok(), "known issue: a listing waits for the catalogs of 3 replacements");
+}
+
+/// T7, S7: the key is enabled and has a row, but the erasure has removed every settle certificate.
+#[test]
+#[should_panic(expected = "known issue: an erased key is unresolved after a late cancellation")]
+fn listing_is_determined_after_a_cancellation_that_follows_the_erasure() {
+    let (mut cluster, key, key_id, holders @ [entry_node, ..]) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    cluster.run_for(5 * SECOND);
+    cluster.schedule_destruction(key_id);
+    let cancellation = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(10 * SECOND);
+    assert!(holders.iter().all(|holder| list_shares(&cluster, *holder, key_id).is_empty()));
+    holders.iter().for_each(|holder| cluster.restart_node(*holder));
+    cluster.publish_records(vec![cancellation]);
+    cluster.run_for(60 * SECOND);
+    let request_page = |cluster: &mut Cluster| {
+        let listing =
+            Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 100 };
+        let request = cluster.create_request(listing);
+        match cluster.execute_request(entry_node, request).unwrap() {
+            Response::KeyPage(page) => page,
+            response => panic!("expected a page, got {response:?}"),
+        }
+    };
+    let page = request_page(&mut cluster);
+    let listed = page.keys.iter().map(|key| &key.record.key_id).chain(&page.unresolved_key_ids);
+    assert_eq!(Vec::from_iter(listed), [&key_id]);
+
+    cluster.schedule_destruction(key_id);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(SECOND);
+    request_page(&mut cluster).check_determined().unwrap();
+    assert!(
+        page.check_determined().is_ok(),
+        "known issue: an erased key is unresolved after a late cancellation"
+    );
 }
