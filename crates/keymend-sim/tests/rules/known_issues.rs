@@ -1,12 +1,15 @@
 //! The open bugs of `docs/known-issues.md`. Each test expects its failure.
 
-use keymend_protocol::api::{ErrorCode, Operation, Response};
+use keymend_protocol::api::{BlockReason, ErrorCode, KeyState, Operation, Response};
 use keymend_protocol::cluster::KeyStatus;
+use keymend_protocol::key::Stage;
 use keymend_protocol::message::Message;
+use keymend_protocol::settle::Step;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::Cluster;
 
 use crate::key_statuses::read_statuses;
+use crate::mixed_backups::{has_converged, restore_disks, take_backups};
 use crate::retirement::{can_retire, list_blockers};
 use crate::support::*;
 
@@ -110,4 +113,54 @@ fn listing_is_determined_after_a_cancellation_that_follows_the_erasure() {
         page.check_determined().is_ok(),
         "known issue: an erased key is unresolved after a late cancellation"
     );
+}
+
+/// K6, L2: the only version with 3 shares is unsettled in a retired layout, so no holder deals from it.
+#[test]
+#[should_panic(expected = "known issue: a key with 3 shares of a stranded move stays blocked")]
+fn key_converges_from_backups_of_an_unsettled_move_in_a_retired_layout() {
+    let (mut cluster, key, key_id, first_holders) = start_with_key(7);
+    let finish_move = |cluster: &mut Cluster| {
+        cluster.wait_until("the key has moved", |cluster| has_converged(cluster, key_id));
+        cluster.wait_until("the old layout has no keys", can_retire);
+        cluster.retire_old_layouts();
+        cluster.run_for(5 * SECOND);
+    };
+    cluster.run_for(SECOND);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(get_step(message), Some(Step::Confirm(_)))
+    });
+    cluster.change_layout(&[], &[first_holders[0]]);
+    let mut holders = cluster.get_holders(key_id);
+    cluster.wait_until("all holders have committed the move", |cluster| {
+        holders
+            .iter()
+            .all(|holder| list_versions(cluster, *holder, key_id).contains(&(2, Stage::Committed)))
+    });
+    // The new holder comes first, so that `backups` has only 2 shares of the settled version.
+    holders.sort_by_key(|holder| first_holders.contains(holder));
+    let [restored @ .., _, drained] = holders;
+    let backups = take_backups(&cluster, &restored);
+    cluster.clear_frame_hook();
+    finish_move(&mut cluster);
+    let settled_backups = take_backups(&cluster, &restored[..1]);
+    cluster.change_layout(&[], &[drained]);
+    finish_move(&mut cluster);
+    assert!(restored.iter().all(|node_id| cluster.get_holders(key_id).contains(node_id)));
+
+    restore_disks(&mut cluster, &backups);
+    let is_converged = cluster.run_until(150 * SECOND, |cluster| has_converged(cluster, key_id));
+    cluster.sign_with_key(restored[0], &key).unwrap();
+    if !is_converged {
+        for node_id in restored {
+            let state = get_key_state(&cluster, node_id, key_id);
+            assert_eq!(state, KeyState::Blocked(BlockReason::VersionLacksHelpers));
+            assert!(list_versions(&cluster, node_id, key_id).contains(&(2, Stage::Committed)));
+        }
+        restore_disks(&mut cluster, &settled_backups);
+        cluster.wait_until("the workaround restores the key", |cluster| {
+            has_converged(cluster, key_id)
+        });
+    }
+    assert!(is_converged, "known issue: a key with 3 shares of a stranded move stays blocked");
 }
