@@ -56,6 +56,20 @@ The same setup at e684eb1b, with `arithmetic = "library"`. Each of the two clust
 **So an upgrade by zone misses its target there.** [A later trace](signing-congestion.md) found the causes, and removed most of the late requests of one zone's restart.
 An earlier run by zone, with its directories on a disk that builds were using, gave no result within 170 s. The full sequence of `tests/upgrade/run` has run only with 8 nodes.
 
+### On separate machines
+
+48 machines with 2 cores in 3 zones, at 71357b71 and its later release, with `arithmetic = "library"` and the same load; one run. Each zone restarted as soon as the previous one was ready, and no request failed.
+
+| Step | Late | Maximum, ms |
+|---|---|---|
+| Upgrade of zone 3, which has 2 holders of the hottest key | **15** | 426 |
+| Its rollback | **16** | 461 |
+| Upgrade of zones 1 and 2 | **144**; 0 | 1,278; 254 |
+| Upgrade of zone 3 | **586** | 1,304 |
+| Finalization, stored by all 48 nodes within 2 s | 0 | 165 |
+
+So the miss remains on the intended hardware. The hosts withheld 15% of the cores, and 56% of node 44's; we did not trace the late requests.
+
 ## Kills during a finalization
 
 A test kills the command and all nodes at rising delays, and repeats the command. It found two bugs, neither of which lost data. A repetition that finished the locked entry exited with 1.

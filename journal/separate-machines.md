@@ -79,3 +79,5 @@ The flapping zone's rebuild fell from 54.5 to 19.4 s, its late requests from 8,2
 
 5. Where does the main job's time go on machines that do not share their cores, and how far is each phase from its limit? [time-breakdown.md](time-breakdown.md) has the answer.
 6. Do this release's last changes of the planner, the rebuild and the catalog remove the late requests and the slow rebuild above, which no run on one machine showed?
+
+Answer to 6: the slow rebuild, yes; the late requests, no. Three runs at 71357b71 had 3,419, 200 and 227, a cut of 5 minutes had 1,036, and an [upgrade by zone](rolling-upgrades.md#on-separate-machines) 761.

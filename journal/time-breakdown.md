@@ -41,6 +41,32 @@ Why the last ones were last:
 | A zone's setups | Waiting by design, as read from `background.rs`: setups and pool refills share one slot per node, and each job is followed by a pause of 4 times its duration. Signing with five holders does not wait for them |
 | The peak | Waiting by design: every node paces its writes by 10 ms per hop, for 7.6 TCP segments per signature over the ramp, against 15.6 in the run at 4,000/s. The first request was late at 25,100/s, and the goodput peaked at 28,600/s |
 
+## At 71357b71, after the planner's and the SDK's changes
+
+The second of three runs; [scaling.md](../docs/reference/scaling.md#48-machines-with-2-cores) has all three. The hosts were others, with more steal time. The limit of a signature is 8.5 ms at their round trip of 2.9 ms.
+
+| Phase | Limit | Half done | 90% | Last | Computing | Sending | Disk | Withheld | Waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| Create 60,000 keys | 1.6 s | 15 s | 15 s | 15 s | 21% | 37% | 3% | 13% | 27% |
+| Sign, all nodes up; median, and slowest 1% | 8.5 ms | 16 to 18 ms | | 84 to 121 ms | 8% | 25% | 4% | 16% | 48% |
+| Sign, a zone is 150 ms slow | 8.5 ms | 16 to 18 ms | | 91 to 150 ms | 11% | 23% | 2% | 11% | 52% |
+| Sign, a zone is cut off; the other 32 machines | 9.2 ms | 12 to 16 ms | | 99 to 251 ms | 15% | 27% | 3% | 11% | 44% |
+| Rebuild a zone's 100,000 shares; its 16 machines | 0.1 s | 1.16 s | 1.29 s | 1.30 s | 19% | 33% | 1% | 12% | 35% |
+| That zone is ready | 0.6 s | 10.5 s | 11.5 s | 12.5 s | 11% | 25% | 3% | 17% | 44% |
+| Sign at 18,300/s | 8.5 ms | 55 ms | | 202 ms | 21% | 39% | 1% | 17% | 22% |
+
+The shares of time have not changed, and the late requests again came with a starved machine in a healthy zone:
+
+| Late requests | That machine, and what its host withheld |
+|---|---|
+| First run, 3,417 in the zone's faults | Node 44, 67 to 71%. It holds the three keys with the most late requests |
+| Second run, 145 after the zone's destruction | Node 35, 53%. It holds the hottest key, which had 151 of the run's 200 |
+| Third run, 227 in the cut | Nodes 19, 14 and 7, 50 to 61% |
+| The cut of 5 minutes, 1,036 | Not established: no machine lost over 36% on average |
+
+**The first late request of the ramp came earlier,** at 18,050/s instead of 25,100, with a zone cut off later, at 4,270/s instead of 2,300. Past it, more requests were on time: 32,550/s instead of 28,600, and 11,080 instead of 10,400.
+One run each on different hosts cannot attribute either to the code.
+
 ## A million shares per node, at 4e8bd5df, one run
 
 48 machines with 4 cores, in zones 30 ms apart, with 10 million keys. A rebuild has one machine, so its row shows that machine. Its limit is the 6.9 s that the replacement needs alone on 4 cores.
@@ -56,7 +82,7 @@ The limit of a signature is 1.5 round trips between zones, and the 3 ms to and f
 
 ## What follows from it
 
-- Healthy signing is within twice its limit. Machines wait half of the time, for requests and for each other's round trips, so less CPU would not lower the median.
+- Healthy signing is at about twice its limit, and creations and the brief's rebuilds are 8 to 12 times theirs. Machines wait half of the time, for requests and for each other's round trips, so less CPU would not lower the median.
 - On these machines, a packet costs more than the arithmetic. At the peak, no function of the node has over 2% of a machine's samples, and the machines use 1.3 of their 2 cores while 0.2 are withheld.
   So the target of 40,000/s needs fewer packets or a network without tunnels, and no further arithmetic.
 - With a zone cut off, the goodput reached 10,400/s at 1 GB/s in total, but single requests were late from 2,300/s on, beside a machine that lost 62% of its cores.
