@@ -35,7 +35,7 @@ and assigns the least loaded cores from the busiest node down. It does not fores
 
 ## What 0.2.0-alpha.3 does
 
-Nodes of 35302c95 under the harness of 438d6560, whose SDK routes alike. Three runs on an idle 32-core EPYC without AVX-512 IFMA; [performance.md](../docs/reference/performance.md#slow-lossy-and-lost-zones) has the latencies.
+Nodes of 35302c95 under the harness of 438d6560, whose SDK routes alike. Three runs on an idle 32-core EPYC without AVX-512 IFMA; [performance.md](../docs/reference/performance.md) has the latencies.
 The counts are late or failed requests.
 
 | Scenario | One machine, 3 runs | 48 machines, 1 run |

@@ -38,7 +38,8 @@ impl Reconciler {
     }
 
     /// R8: returns whether a listed key that this node lacks may have settled since, and is not yet
-    /// examined or has 3 helpers. It delays no recovery here, but this inventory would hide it from a peer.
+    /// examined, has 3 helpers, or has a silent holder. It delays no recovery here, but this inventory
+    /// would hide it from a peer.
     pub(super) fn lacks_listed_creation(&self, context: &Context) -> bool {
         let is_candidate =
             |category| matches!(category, (KeyState::Pending | KeyState::Blocked(_), false));
@@ -46,7 +47,9 @@ impl Reconciler {
             && self.tasks.iter().any(|(key_id, task)| {
                 is_candidate(task.get_category())
                     && task.has_listed_gap()
-                    && (task.round_count <= 2 || task.listings.len() >= THRESHOLD)
+                    && (task.round_count <= 2
+                        || task.listings.len() >= THRESHOLD
+                        || self.get_deciding_holder(key_id).is_some())
                     && self.may_have_lost_certificate(context, key_id)
             })
     }

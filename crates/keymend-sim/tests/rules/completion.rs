@@ -1,5 +1,8 @@
 //! R8: a recovery completes unless a key could be undiscovered, whichever nodes are blank or restored.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
 use keymend_protocol::api::KeyState;
@@ -547,4 +550,58 @@ fn claim_of_a_peer_does_not_replace_the_inventories_of_three_responsive_holders(
     cluster.clear_frame_hook();
     cluster.wait_until("node 1 is complete", is_complete);
     assert_eq!(cluster.get_node(NodeId(1)).get_status().keys.held, 1);
+}
+
+/// R8: only 2 holders list the creation to node 2, but the silent third has settled it.
+#[test]
+fn recovery_is_incomplete_while_a_silent_coordinator_can_settle_a_creation() {
+    let mut cluster = Cluster::with_node_count(5);
+    let [coordinator, peer, replacement, survivors @ ..] = [1, 2, 3, 4, 5].map(NodeId);
+    let created = Rc::new(Cell::new(None));
+    let recorded = created.clone();
+    drop_messages(&mut cluster, move |_, _, message| match message {
+        Message::Settle(message) => {
+            recorded.set(Some(message.key_id));
+            matches!(&message.step, Step::Store(proof) if proof.get_stage() == Stage::Settled)
+        }
+        _ => false,
+    });
+    let request = cluster.create_key_request(Scheme::Ed25519);
+    cluster.send_request(coordinator, request);
+    cluster.wait_until("the settlement has started", |_| created.get().is_some());
+    let key_id = created.get().unwrap();
+    let is_settled = |cluster: &Cluster, node_id| {
+        list_versions(cluster, node_id, key_id) == [(1, Stage::Settled)]
+    };
+    cluster.wait_until("the coordinator has settled", |cluster| is_settled(cluster, coordinator));
+    cluster.replace_node(peer);
+    cluster.replace_node(replacement);
+    cluster.partition_nodes(&[coordinator]);
+    cluster.run_for(10 * SECOND);
+
+    drop_messages(&mut cluster, move |sender, recipient, message| {
+        recipient == replacement && sender != peer && matches!(message, Message::Reconcile(_))
+    });
+    cluster.replace_node(replacement);
+    cluster.partition_nodes(&[coordinator]);
+    cluster.run_for(10 * SECOND);
+    cluster.heal_partitions();
+    for node_id in [peer, replacement] {
+        cluster.block_direction(coordinator, node_id);
+        cluster.block_direction(node_id, coordinator);
+    }
+    cluster.wait_until("3 holders have settled", |cluster| {
+        survivors.iter().all(|node_id| is_settled(cluster, *node_id))
+    });
+    let is_undiscovered = |cluster: &Cluster| {
+        get_recovery(cluster, replacement).is_complete
+            && cluster.get_stored_entry(replacement, key_id).is_none()
+            && cluster.get_node(replacement).report_key(key_id, None).waits.is_empty()
+    };
+    let was_undiscovered = is_undiscovered(&cluster);
+
+    cluster.clear_frame_hook();
+    cluster.heal_partitions();
+    cluster.wait_until("the share is repaired", |cluster| is_settled(cluster, replacement));
+    assert!(!was_undiscovered, "a complete recovery has not discovered a late creation");
 }
