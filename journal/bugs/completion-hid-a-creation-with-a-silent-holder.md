@@ -21,4 +21,6 @@ The wrong status lasts until the node learns of the key, or the fourth holder wi
 
 **Cost.** The claim stays withheld until that holder answers or is replaced. A node that has not completed before also stays in its earlier `RecoveryPhase` for that time, which affects the pacing of its pulls and repairs. This was not measured.
 
-**Test.** `completion::recovery_is_incomplete_while_a_silent_coordinator_can_settle_a_creation`. The `rules` tests pass, and so do the stand-in seeds 1000171050000..1000171056000, which left 5 rare states unreached. No larger run was made.
+**Test.** `completion::recovery_is_incomplete_while_a_silent_coordinator_can_settle_a_creation`. The `rules` tests pass, and so do the stand-in seeds 1000171050000..1000171056000, which left 5 rare states unreached.
+
+A second model reader accepted the argument, after reading each use of `has_completed`. Of 200,000 new seeds, one fails, for [another bug](restored-stranded-move-stays-blocked.md), and does so without this fix too.

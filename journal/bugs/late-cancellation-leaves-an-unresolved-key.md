@@ -23,3 +23,5 @@ The check thus demands a verdict that the documented product gives only after th
 - Product: let a page report a key as unrecoverable without a certificate. That changes the response format and what a client can verify (P8), so it is no small fix.
 
 **Test.** `known_issues::listing_is_determined_after_a_cancellation_that_follows_the_erasure` expects the failure, and checks the workaround.
+
+Seed 1000171036910 has the same sequence of events in its trace.

@@ -29,3 +29,5 @@ It needs an argument for V7 (the stranded version may be an abandoned dealing fr
 It changes a rule against second keys, so it also needs a second reader and a full run of seeds.
 
 **Test.** `known_issues::key_converges_from_backups_of_an_unsettled_move_in_a_retired_layout` expects the failure.
+
+Seed 1000172066847 ends in the same state: 3 restored holders with a committed move of a retired layout, and 2 with the newest version.
