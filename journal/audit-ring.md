@@ -90,3 +90,9 @@ they take 8 ms. That case was not measured. The thread that replaces `io_uring` 
 
 The first version was 1 ms **worse**, and took 650 µs more CPU. `IoUring::submit` passes the number of all entries that the kernel has not read, which under the hook included the delayed ones. The writer took the
 unexpected count for a failure, and fell back to the log's own syncs.
+
+## The power-loss test and stalls of its host
+
+`audit_power_loss` required every signature to wait for its sync, with the default `on_stall = "sign"`. That policy promises it only while no sync takes 100 ms.
+In one CI run, all 5 nodes of two separate clusters logged that they had signed ahead of their logs, and the test failed on a signature of about 5 ms; we infer a stall of the host.
+The test now sets `on_stall = "refuse"`, whose promise has no such condition. Its workload, faults and assertions are unchanged. So no test cuts the power under the default policy.
