@@ -95,4 +95,5 @@ unexpected count for a failure, and fell back to the log's own syncs.
 
 `audit_power_loss` required every signature to wait for its sync, with the default `on_stall = "sign"`. That policy promises it only while no sync takes 100 ms.
 In one CI run, all 5 nodes of two separate clusters logged that they had signed ahead of their logs, and the test failed on a signature of about 5 ms; we infer a stall of the host.
-The test now sets `on_stall = "refuse"`, whose promise has no such condition. Its workload, faults and assertions are unchanged. So no test cuts the power under the default policy.
+The test now sets `on_stall = "refuse"`, whose promise has no such condition. Its workload, faults and assertions are unchanged. A second model reader accepted that.
+The default policy keeps its power loss in `audit_faults`, and loses the test under load with a replay and rotations.

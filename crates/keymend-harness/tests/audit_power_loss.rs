@@ -52,9 +52,6 @@ fn check_logs_after_power_loss(audit_settings: &str, sync_delay_ms: u32, rate: u
     };
     let replay_count = count_nodes_with_message("in the ring of an earlier process");
     assert!(replay_count > 0, "no ring was replayed");
-    // D3: this explains a failure, and excuses none.
-    let bypass_count = count_nodes_with_message("signing ahead of a slow audit log");
-    let cause = format!("{bypass_count} nodes have signed ahead of their logs");
 
     let mut paths = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
     let cluster_path = paths.find(|path| path.join("cluster").exists()).unwrap().join("cluster");
@@ -77,9 +74,9 @@ fn check_logs_after_power_loss(audit_settings: &str, sync_delay_ms: u32, rate: u
         // The last process may not have covered its own events with a checkpoint yet.
         let min_log_count = if end_ms < 6500.0 { 3 } else { 0 };
         let log_count = log_counts.get(&item["message"].to_string());
-        assert!(log_count >= Some(&min_log_count), "{log_count:?} logs have {item}; {cause}");
+        assert!(log_count >= Some(&min_log_count), "{log_count:?} logs have {item}");
         let has_waited = end_ms - start_ms >= sync_delay_ms.into();
-        assert!(start_ms < 100.0 || has_waited, "{item} preceded its sync; {cause}");
+        assert!(start_ms < 100.0 || has_waited, "{item} preceded its sync");
     }
     let schemes = BTreeSet::from_iter(items.iter().map(|item| item["scheme"].to_string()));
     assert!(items.len() > 400 && schemes.len() == 3, "{} items of {schemes:?}", items.len());
