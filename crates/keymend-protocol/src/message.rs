@@ -21,7 +21,7 @@ use crate::sign::SignMessage;
 /// The versions of the encoding of [`Frame`] that this release reads and writes.
 ///
 /// Each link uses the highest that both ends support. A release that changes a message raises it.
-pub const PEER_FORMATS: RangeInclusive<u8> = 7..=7;
+pub const PEER_FORMATS: RangeInclusive<u8> = 7..=8;
 
 /// What one node sends to another.
 #[derive(Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use crate::{SealingKey, StoreError};
 pub const FORMAT_VERSION: u32 = 1;
 /// C1: the format version of the identity file, which stands for the whole directory. It rises
 /// whenever the directory can hold something that the previous release would ignore.
-pub const DIRECTORY_FORMAT_VERSION: u32 = 5;
+pub const DIRECTORY_FORMAT_VERSION: u32 = 6;
 /// C4: the directory format that this release writes until the operators finalize its upgrade.
 pub const BASE_DIRECTORY_FORMAT: u32 = 5;
 

@@ -16,7 +16,7 @@ use crate::{Config, NodeError};
 
 /// C4: each directory format above [`BASE_DIRECTORY_FORMAT`], as the cluster version that allows it.
 const DIRECTORY_FORMAT_RELEASES: [&str;
-    (DIRECTORY_FORMAT_VERSION - BASE_DIRECTORY_FORMAT) as usize] = [];
+    (DIRECTORY_FORMAT_VERSION - BASE_DIRECTORY_FORMAT) as usize] = ["0.2.0-alpha.5"];
 /// The base is rewritten once the appends exceed both this and its own length.
 const MIN_COMPACTION_BYTES: usize = 256 * 1024;
 
