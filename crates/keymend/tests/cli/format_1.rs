@@ -13,7 +13,7 @@ const FIXTURES: [&str; 2] = ["format-1", "format-1-04cd142"];
 const NODE_IDS: [u32; 5] = [1, 2, 3, 4, 5];
 const KEY_COUNT: usize = 9;
 /// The fixtures of 0.2.0-alpha.1, 0.2.0-alpha.2 and later commits, with their directory format and key count.
-const LATER_FIXTURES: [(&str, u8, usize); 7] = [
+const LATER_FIXTURES: [(&str, u8, usize); 8] = [
     ("format-2", 2, 9),
     ("format-3", 3, 11),
     ("format-3-e7c2d36", 3, 11),
@@ -21,6 +21,7 @@ const LATER_FIXTURES: [(&str, u8, usize); 7] = [
     ("format-3-35302c95", 3, 11),
     ("format-4-42ad64d7", 4, 11),
     ("format-5-00e46ed1", 5, 11),
+    ("format-5-a082da2f", 5, 11),
 ];
 
 /// Kills the node when dropped.
@@ -212,7 +213,11 @@ fn nodes_load_later_directory_formats() {
 /// The fixture's nodes were killed while only their rings had the last request.
 #[test]
 fn start_replays_the_audit_ring_of_format_5() {
-    let (workspace, request_id) = (copy_fixture("format-5-00e46ed1"), "c".repeat(32));
+    ["format-5-00e46ed1", "format-5-a082da2f"].map(copy_fixture).into_iter().for_each(check_replay);
+}
+
+fn check_replay(workspace: Workspace) {
+    let request_id = "c".repeat(32);
     let directories = workspace.read_file("expected-replays.txt");
     let has_request = |file: &AuditFile| {
         io::read_to_string(file.open_reader().unwrap()).unwrap().contains(&request_id)
