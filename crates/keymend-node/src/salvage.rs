@@ -9,7 +9,7 @@ use keymend_protocol::KeyId;
 use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::key::{HeldVersion, KeyEntry, Stage, VersionId};
 use keymend_store::inspect::read_share_files;
-use keymend_store::{SealingKey, StoreError, WriteOperation};
+use keymend_store::{SealingKey, WriteOperation};
 use serde::Serialize;
 
 use crate::identity::open_directory;
@@ -32,8 +32,10 @@ pub struct SalvageReport {
     pub damaged_record_count: usize,
     /// The blocks of the source that read as zeros, which can be misread records.
     pub zeroed_block_count: usize,
-    /// The files of the source that have lost their end.
+    /// The files of the source that have lost their end, or the record of their length.
     pub truncated_file_count: usize,
+    /// The files of the source in which every record fails authentication with every sealing key.
+    pub unopened_file_count: usize,
     /// Why each file of the source that is unreadable or foreign was skipped.
     pub file_errors: Vec<String>,
     /// Whether the node's own share file had damaged records or zeros, and was set aside with them.
@@ -59,16 +61,11 @@ pub fn salvage_shares(
     replaceable_keys: &[KeyId],
 ) -> Result<SalvageReport, NodeError> {
     let (directory, file_state) = open_directory(config)?;
-    let own_key = config.load_sealing_key()?;
+    let sealing_keys = [sealing_keys, &[config.load_sealing_key()?]].concat();
     let cluster_id = file_state.get_cluster_id().0;
     let mut source_files = Vec::new();
     for source in sources {
-        let read_files = |key| read_share_files(source, cluster_id, config.node_id.0, key);
-        let has_right_key =
-            |result: &Result<_, _>| !matches!(result, Err(StoreError::WrongSealingKey { .. }));
-        let result = sealing_keys.iter().map(read_files).find(has_right_key);
-        let result = result.unwrap_or_else(|| read_files(&own_key));
-        source_files.extend(result?);
+        source_files.extend(read_share_files(source, cluster_id, config.node_id.0, &sealing_keys)?);
     }
     let (mut store, entries) =
         load_entries(&directory, config.get_worker_thread_count(), usize::MAX)?;
@@ -90,7 +87,9 @@ pub fn salvage_shares(
         };
         report.damaged_record_count += file.damaged_record_count;
         report.zeroed_block_count += file.zeroed_block_count;
-        report.truncated_file_count += usize::from(file.is_truncated);
+        report.truncated_file_count += usize::from(file.may_be_truncated);
+        report.unopened_file_count +=
+            usize::from(file.values.is_empty() && file.damaged_record_count > 0);
         for (key, value) in file.values {
             let key_id = KeyId(key);
             source_keys.insert(key_id);

@@ -1,5 +1,6 @@
 //! Read-only access to a data directory. It takes no lock, so it works beside a running node.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -13,7 +14,7 @@ use crate::error::IoContext;
 use crate::file::{StorageFile, list_directory};
 use crate::header::FileHeader;
 use crate::shares::extent::Extent;
-use crate::shares::length::detect_truncation;
+use crate::shares::length::may_be_truncated;
 use crate::shares::read_header;
 use crate::shares::scanner::{DamageCounter, ExtentContent, Scanner};
 use crate::shares::set_aside::list_set_aside_files;
@@ -39,8 +40,8 @@ pub struct StoredRecords {
     pub damaged_record_count: usize,
     /// The number of blocks that read as zeros, which can be misread records (D1).
     pub zeroed_block_count: usize,
-    /// Whether the file has lost its end (D1).
-    pub is_truncated: bool,
+    /// Whether the file has lost its end, or the record of its length (D1).
+    pub may_be_truncated: bool,
 }
 
 /// A value found by [`DirectoryReader::unseal_all_values`].
@@ -123,13 +124,14 @@ impl DirectoryReader {
 /// Returns the current records of the share file at `path`. If `path` is a data directory, returns
 /// those of its share file and of each set-aside file; its identity file is not needed.
 ///
-/// A file that cannot be opened, or is intact and of another cluster, node, sealing key or format
-/// version, has an error as its result. The call fails if all files do.
+/// Each file is read with the one of `sealing_keys` that its header names, or else with the one that
+/// authenticates its records. A file that cannot be opened, or is intact and of another cluster, node,
+/// sealing key or format version, has an error as its result. The call fails if all files do.
 pub fn read_share_files(
     path: &Path,
     cluster_id: [u8; 16],
     node_id: u32,
-    sealing_key: &SealingKey,
+    sealing_keys: &[SealingKey],
 ) -> Result<Vec<Result<StoredRecords, StoreError>>, StoreError> {
     let mut paths = vec![path.to_owned()];
     if path.is_dir() {
@@ -139,14 +141,22 @@ pub fn read_share_files(
             paths.insert(0, share_path);
         }
     }
-    let expected_header = FileHeader::new(cluster_id, node_id, sealing_key);
-    let cipher = derive_share_cipher(&expected_header, sealing_key);
     let read_file = |path: &PathBuf| {
         let file = File::open(path).add_context("open", path)?;
         file.evict_cache(0..file.get_length().add_context("read", path)?);
-        let header = read_header(&file);
-        header.map(|header| header.check_matches(&expected_header, path)).transpose()?;
-        read_current_records(path, &cipher, 1)
+        let (header, mut candidates) = (read_header(&file), Vec::new());
+        for sealing_key in sealing_keys {
+            let expected_header = FileHeader::new(cluster_id, node_id, sealing_key);
+            match header.map(|header| header.check_matches(&expected_header, path)).transpose() {
+                Err(StoreError::WrongSealingKey { .. }) => continue,
+                result => result?,
+            };
+            let cipher = derive_share_cipher(&expected_header, sealing_key);
+            candidates.push(read_current_records(path, &cipher, 1)?);
+        }
+        (candidates.into_iter())
+            .max_by_key(|records| (records.values.len(), Reverse(records.damaged_record_count)))
+            .ok_or_else(|| StoreError::WrongSealingKey { path: path.clone() })
     };
     let mut results: Vec<_> = paths.iter().map(read_file).collect();
     if results.iter().all(Result::is_err) {
@@ -181,12 +191,11 @@ fn read_current_records(
         damaged_record_count = damaged_record_count.min(damage_counter.record_count);
     }
     let values = newest_records.into_iter().filter_map(|(key, (_, value))| Some((key, value?)));
-    let is_truncated = File::open(path).is_ok_and(|file| detect_truncation(&file) == Some(true));
     Ok(StoredRecords {
         values: values.collect(),
         damaged_record_count,
         zeroed_block_count,
-        is_truncated,
+        may_be_truncated: File::open(path).is_ok_and(|file| may_be_truncated(&file)),
     })
 }
 

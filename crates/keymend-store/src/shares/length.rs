@@ -6,6 +6,7 @@
 use std::io;
 
 use super::extent::{BLOCK_SIZE, PAGE_BLOCK_COUNT, get_block_offset};
+use super::read_header;
 use super::scanner::is_device_error;
 use super::sequence::{RESERVATION_LENGTH, decode_checked_number, encode_checked_number};
 use super::slot_file::SlotFile;
@@ -31,6 +32,17 @@ pub(crate) fn detect_truncation(file: &dyn StorageFile) -> Option<bool> {
     // The 0.2.0 alphas record no length. They write whole pages, and reserve numbers only for records.
     let has_had_records = decode_checked_number(&block[HEADER_LENGTH..])? > 0;
     Some(!length.is_multiple_of(PAGE_LENGTH) || (has_had_records && length == PAGE_LENGTH))
+}
+
+/// Returns whether `file` has lost its end, or damage in block 0 could hide that.
+pub(crate) fn may_be_truncated(file: &dyn StorageFile) -> bool {
+    detect_truncation(file).unwrap_or_else(|| {
+        // Block 0 of release 0.1.0 has only the header.
+        let mut fields = [0; BLOCK_SIZE - HEADER_LENGTH];
+        read_header(file).is_none()
+            || file.read_bytes(HEADER_LENGTH as u64, &mut fields).is_err()
+            || fields.iter().any(|byte| *byte != 0)
+    })
 }
 
 impl SlotFile {

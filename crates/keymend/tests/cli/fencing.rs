@@ -418,3 +418,38 @@ async fn salvage_reports_a_truncated_source() {
     fs::write(workspace.get_path("source"), &content[..8192]).unwrap();
     workspace.expect_error(4, "node salvage source --config node-1/node.toml", "truncated");
 }
+
+/// D1: the first block records the file's length.
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_reports_a_source_whose_length_is_unknown() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    cluster.kill_all_nodes();
+    workspace.wait_for_unlock(1);
+    let content = fs::read(workspace.get_path("node-1/data/shares")).unwrap();
+    // The whole block, and only the recorded length.
+    for damaged_range in [0..512, 88..96] {
+        let mut source = content[..4096].to_vec();
+        source[damaged_range].fill(0);
+        fs::write(workspace.get_path("source"), source).unwrap();
+        workspace.expect_error(4, "node salvage source --config node-1/node.toml", "truncated");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_finds_the_sealing_key_of_a_source_without_a_header() {
+    const SALVAGE: &str = "node salvage old-1/data --config node-1/node.toml";
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    cluster.kill_node(NodeId(2)).await.unwrap();
+    prepare_replacement(&workspace, &cluster, 1).await;
+    let file = File::options().write(true).open(workspace.get_path("old-1/data/shares")).unwrap();
+    file.write_all_at(&[0; 64], 0).unwrap();
+    let wrong_key = "--source-sealing-key node-2/sealing.key";
+    let right_key = "--source-sealing-key old-1/sealing.key";
+    for options in [[wrong_key, right_key], [right_key, wrong_key]] {
+        let report = workspace.run_json(&format!("{SALVAGE} {}", options.join(" ")));
+        assert_eq!(report["source_key_count"], KEY_COUNT);
+    }
+    workspace.expect_error(4, &format!("{SALVAGE} {wrong_key}"), "another --source-sealing-key");
+}

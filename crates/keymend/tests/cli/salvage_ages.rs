@@ -131,8 +131,10 @@ async fn node_holds_each_salvaged_version_until_one_has_three_shares() {
     let (path, cluster_id) =
         (workspace.get_path("node-1/data/shares"), cluster.get_cluster_state().get_cluster_id());
     wait_until("the obsolete share is erased", || {
-        let records =
-            read_share_files(&path, cluster_id.0, 1, &sealing_key).unwrap().remove(0).unwrap();
+        let records = read_share_files(&path, cluster_id.0, 1, std::slice::from_ref(&sealing_key))
+            .unwrap()
+            .remove(0)
+            .unwrap();
         records
             .values
             .get(&key_id.0)

@@ -73,8 +73,14 @@ impl Arguments {
             format!("files of the source were skipped: {}", report.file_errors.join("; "));
         ensure!(report.file_errors.is_empty(), Failure::Incomplete(message));
         let message = format!(
-            "{} share files of the source are truncated, and can lack records; salvage a complete copy \
-             if there is one",
+            "no sealing key opens any record in {} share files of the source; they are damaged, or \
+             need another --source-sealing-key",
+            report.unopened_file_count
+        );
+        ensure!(report.unopened_file_count == 0, Failure::Incomplete(message));
+        let message = format!(
+            "{} share files of the source are truncated, or their length is unknown because their first \
+             block is damaged, so they can lack records; salvage a complete copy if there is one",
             report.truncated_file_count
         );
         ensure!(report.truncated_file_count == 0, Failure::Incomplete(message));
