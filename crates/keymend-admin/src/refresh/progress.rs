@@ -4,7 +4,7 @@
 //! refreshed key, `failed KEY_ID`, and `cursor HEX` once every earlier key of the listing has a line.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, BufRead, BufReader, Seek, Write};
 use std::path::{Path, PathBuf};
 
@@ -39,10 +39,16 @@ pub(super) struct Progress {
 }
 
 impl ProgressFile {
-    /// Opens the file. Without `is_resumed` it starts empty: a refresh before a theft must not count
-    /// for one after it.
+    /// Opens and locks the file, whose lines would otherwise mix with those of another run. Without
+    /// `is_resumed` it starts empty: a refresh before a theft must not count for one after it.
     pub fn open(path: &Path, is_resumed: bool) -> io::Result<Self> {
         let mut file = OpenOptions::new().read(true).append(true).create(!is_resumed).open(path)?;
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => {
+                io::Error::other("another refresh is using the file; give each its own")
+            }
+            TryLockError::Error(error) => error,
+        })?;
         let header = BufReader::new(&file).lines().next().transpose()?;
         if header.as_ref().is_some_and(|line| line != HEADER) {
             return Err(io::Error::other("the file exists and is not a progress file"));
@@ -120,6 +126,21 @@ mod tests {
     }
 
     #[test]
+    fn second_run_neither_opens_nor_empties_a_file_in_use() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("progress");
+        let mut file = ProgressFile::open(&path, false).unwrap();
+        file.start_run(&[1]).unwrap();
+        file.append_batch([(KeyId([1; _]), true)].into_iter(), None).unwrap();
+        for is_resumed in [false, true] {
+            let error = ProgressFile::open(&path, is_resumed).err().expect("a refusal");
+            assert!(error.to_string().contains("another refresh"), "{error}");
+        }
+        drop(file);
+        assert_eq!(read_progress(&path, 1).recent_ids, [KeyId([1; _])].into());
+    }
+
+    #[test]
     fn resumes_from_the_last_cursor_before_any_damage() {
         let (directory, key_ids) =
             (tempfile::tempdir().unwrap(), [1, 2, 3, 4].map(|byte| KeyId([byte; _])));
@@ -131,6 +152,7 @@ mod tests {
         let first_length = fs::read(&path).unwrap().len();
         file.append_batch(results.skip(2), Some(&[8, 9])).unwrap();
         file.append_batch([(key_ids[1], true)].into_iter(), None).unwrap();
+        drop(file);
         let mut bytes = fs::read(&path).unwrap();
         let expected = Progress {
             cursor: vec![8, 9],
