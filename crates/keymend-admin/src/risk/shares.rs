@@ -5,20 +5,29 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use keymend_client::Client;
 use keymend_crypto::identity::PublicKey;
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
-use keymend_types::api::{InspectFilter, KeyReport, NodeStatus};
+use keymend_types::api::{InspectFilter, KeyReport, KeyState, NodeStatus};
 use keymend_types::cluster::{ClusterState, Holders, KeyRisk, Permission};
-use keymend_types::key::{Stage, VersionId};
+use keymend_types::key::{CertifiedRecord, Stage, VersionId};
 use keymend_types::verdict::{Denial, HolderEvidence, KeyEvidence, Verdict, decide_verdict};
 use keymend_types::{KeyId, NodeId};
+use rayon::prelude::*;
 
 use super::missing_keys::{Inspections, create_evidence, list_missing_keys};
 use super::{can_be_inspected, count_placeable_holders};
 use crate::cluster_status::{ClusterStatus, find_cell_members, inspect_selected_keys};
 use crate::{Error, Result};
+
+/// A request for one key costs about as much as this many keys of a page.
+const KEY_REQUEST_COST: usize = 100;
+/// The requests for single keys that are in flight per node.
+const MAX_KEY_REQUEST_COUNT: usize = 16;
+/// The certificates that one thread verifies together.
+const VERIFICATION_BATCH_LENGTH: usize = 256;
 
 /// The result of [`assess_share_risk`].
 #[derive(Clone, Debug, Default)]
@@ -53,28 +62,50 @@ pub async fn assess_share_risk(
         let current = state.get_current_incarnation(status.node_id);
         status.incarnation == current.map(|(incarnation, _)| incarnation.number)
     });
-    let intact = cluster_status.select_nodes(&unfenced, |status| {
-        has_its_shares(status, &state) && status.recovery.unrecoverable == 0
-    });
-    let mut doubtful = &(&members - &intact) | fenced;
+    let recovered = cluster_status.select_nodes(&unfenced, |status| has_its_shares(status, &state));
+    let intact =
+        cluster_status.select_nodes(&recovered, |status| status.recovery.unrecoverable == 0);
+    let mut excluded = &(&members - &recovered) | fenced;
     // A fenced disk can have the last share of a key that none of its other holders knows.
     let informed = cluster_status.select_nodes(&unfenced, |status| status.knows_keys_of(fenced));
     let uninformed = &(&members - &informed) | fenced;
     let may_have_last_shares = count_placeable_holders(&state, &uninformed) == HOLDER_COUNT;
     if may_have_last_shares {
-        doubtful.extend(&uninformed);
+        excluded.extend(&uninformed);
     }
+    let doubtful = &excluded | &(&members - &intact);
     let mut risk = ShareRisk::default();
     risk.summary.node_ids = fenced.clone();
     if count_placeable_holders(&state, &doubtful) <= HOLDER_COUNT - THRESHOLD {
         return Ok(risk);
     }
 
-    let filter = InspectFilter::FewSharesWithout(doubtful.into_iter().collect());
     let is_affected =
         |key: &KeyReport| !list_possible_holders(&state, key.key_id).is_disjoint(fenced);
-    let candidates = inspect_nodes(client, cluster_status, &members, &filter, is_affected).await?;
-    let inspected: BTreeSet<_> = candidates.keys().copied().collect();
+    let client_record = client_key.and_then(|key| state.get_clients().get(&key));
+    let receives_records =
+        client_record.is_some_and(|record| record.has_permission(Permission::Read, None));
+    let collect_candidates = async |excluded: &BTreeSet<NodeId>| -> Result<_> {
+        let filter = InspectFilter::FewSharesWithout(excluded.iter().copied().collect());
+        let candidates =
+            inspect_nodes(client, cluster_status, &members, &filter, is_affected).await?;
+        let mut keys = collect_settled_keys(&state, &candidates, receives_records);
+        for key_id in list_missing_keys(&state, &candidates) {
+            keys.entry(key_id).or_default();
+        }
+        Ok((keys, candidates.into_keys().collect::<BTreeSet<_>>()))
+    };
+    // A recovered node lacks only its unrecoverable keys. If the candidates include all of those, its
+    // other keys need no inspection.
+    let incomplete = &doubtful - &excluded;
+    let (candidates, lost_ids) = tokio::join!(
+        collect_candidates(&excluded),
+        list_unrecoverable_keys(client, &incomplete, is_affected)
+    );
+    let (mut keys, mut inspected) = candidates?;
+    if !lost_ids.is_ok_and(|key_ids| key_ids.iter().all(|key_id| keys.contains_key(key_id))) {
+        (keys, inspected) = collect_candidates(&doubtful).await?;
+    }
     let mut unsynchronized = &members - &(&intact & &inspected);
     // K4: nodes that have lost keys name all of them, if the rest of the cell has told them its rows.
     let informed_by_catalog = cluster_status.select_nodes(&unfenced, |status| {
@@ -87,10 +118,6 @@ pub async fn assess_share_risk(
     }
     risk.summary.may_have_undiscovered_keys =
         count_placeable_holders(&state, &unsynchronized) == HOLDER_COUNT;
-    let client_record = client_key.and_then(|key| state.get_clients().get(&key));
-    let receives_records =
-        client_record.is_some_and(|record| record.has_permission(Permission::Read, None));
-    let mut keys = collect_settled_keys(&state, &candidates, receives_records);
     // Replacements that know one key of these holders have inherited the inventory of all such keys.
     let mut holder_sets = keys.values().flat_map(|key| key.settled_versions.values());
     risk.summary.may_have_undiscovered_keys |=
@@ -100,17 +127,11 @@ pub async fn assess_share_risk(
         && !cluster_status
             .select_nodes(&(&uninformed - fenced), |status| status.has_lost_store)
             .is_empty();
-    for key_id in list_missing_keys(&state, &candidates) {
-        keys.entry(key_id).or_default();
-    }
     if keys.is_empty() {
         return Ok(risk);
     }
 
-    let holders = keys.keys().flat_map(|key_id| list_possible_holders(&state, *key_id)).collect();
-    let is_candidate = |key: &KeyReport| keys.contains_key(&key.key_id);
-    let answers =
-        inspect_nodes(client, cluster_status, &holders, &InspectFilter::All, is_candidate).await?;
+    let answers = inspect_holders(client, cluster_status, &keys, &inspected).await?;
     for (node_id, reports) in answers.iter().filter(|(node_id, _)| !fenced.contains(node_id)) {
         for report in reports {
             keys.entry(report.key_id).or_default().add_report(*node_id, report);
@@ -147,7 +168,6 @@ fn list_possible_holders(state: &ClusterState, key_id: KeyId) -> BTreeSet<NodeId
     state.get_active_layouts().flat_map(|layout| layout.select_holders(key_id.get_seed())).collect()
 }
 
-/// Fails only if no node answers, so that one node cannot make the result unknown.
 async fn inspect_nodes(
     client: &Client,
     cluster_status: &ClusterStatus,
@@ -155,8 +175,17 @@ async fn inspect_nodes(
     filter: &InspectFilter,
     is_selected: impl Fn(&KeyReport) -> bool,
 ) -> Result<Inspections> {
-    let node_ids = cluster_status.select_nodes(node_ids, can_be_inspected);
     let inspect_node = |node_id| inspect_selected_keys(client, node_id, filter, None, &is_selected);
+    collect_inspections(cluster_status, node_ids, inspect_node).await
+}
+
+/// Fails only if no node answers, so that one node cannot make the result unknown.
+async fn collect_inspections<F: Future<Output = keymend_client::Result<Vec<KeyReport>>>>(
+    cluster_status: &ClusterStatus,
+    node_ids: &BTreeSet<NodeId>,
+    inspect_node: impl Fn(NodeId) -> F,
+) -> Result<Inspections> {
+    let node_ids = cluster_status.select_nodes(node_ids, can_be_inspected);
     let results = join_all(node_ids.iter().copied().map(inspect_node)).await;
     let (mut inspections, mut last_error) =
         (Inspections::new(), Error::Unavailable("no node serves requests".into()));
@@ -169,6 +198,44 @@ async fn inspect_nodes(
     if inspections.is_empty() { Err(last_error) } else { Ok(inspections) }
 }
 
+async fn list_unrecoverable_keys(
+    client: &Client,
+    node_ids: &BTreeSet<NodeId>,
+    is_selected: impl Fn(&KeyReport) -> bool,
+) -> Result<Vec<KeyId>> {
+    let is_lost = |key: &KeyReport| key.state == KeyState::Unrecoverable && is_selected(key);
+    let inspections = node_ids.iter().map(|node_id| {
+        inspect_selected_keys(client, *node_id, &InspectFilter::Unrecovered, None, &is_lost)
+    });
+    Ok(try_join_all(inspections).await?.iter().flatten().map(|key| key.key_id).collect())
+}
+
+/// Returns the holders' own reports on `keys`. R7: only the `verified` nodes, which have answered an
+/// inspection of all their shares, are asked for single keys.
+async fn inspect_holders(
+    client: &Client,
+    cluster_status: &ClusterStatus,
+    keys: &BTreeMap<KeyId, KeyShares>,
+    verified: &BTreeSet<NodeId>,
+) -> Result<Inspections> {
+    let state = client.get_cluster_state();
+    let holders = keys.keys().flat_map(|key_id| list_possible_holders(&state, *key_id)).collect();
+    let inspect_node = async |node_id| {
+        let inspect_filter = async |filter| {
+            let is_candidate = |key: &KeyReport| keys.contains_key(&key.key_id);
+            inspect_selected_keys(client, node_id, &filter, None, is_candidate).await
+        };
+        let held_count = cluster_status.statuses[&node_id].keys.held;
+        if !verified.contains(&node_id) || keys.len() * KEY_REQUEST_COST > held_count {
+            return inspect_filter(InspectFilter::All).await;
+        }
+        let requests =
+            Vec::from_iter(keys.keys().map(|id| inspect_filter(InspectFilter::Key(*id))));
+        stream::iter(requests).buffered(MAX_KEY_REQUEST_COUNT).try_concat().await
+    };
+    collect_inspections(cluster_status, &holders, inspect_node).await
+}
+
 /// Returns the keys that have a settled version. A client that may not read keys receives no
 /// certificate, and so takes each node's word, which can only add keys.
 fn collect_settled_keys(
@@ -176,25 +243,34 @@ fn collect_settled_keys(
     inspections: &Inspections,
     receives_records: bool,
 ) -> BTreeMap<KeyId, KeyShares> {
-    let mut keys = BTreeMap::<_, KeyShares>::new();
+    let mut claims = BTreeMap::<_, Vec<&CertifiedRecord>>::new();
     for KeyReport { key_id, versions, settled_record, .. } in inspections.values().flatten() {
         for version in versions.iter().filter(|version| version.stage == Stage::Settled) {
-            if keys.get(key_id).is_some_and(|key| key.settled_versions.contains_key(&version.id)) {
-                continue;
-            }
-            // T6: a key whose signer a rotation has omitted is real, although it does not verify.
-            let is_proved = settled_record.as_ref().is_some_and(|certified| {
-                let record = &certified.record;
-                (record.key_id, record.compute_version_id(), record.holders)
-                    == (*key_id, version.id, version.holders)
-                    && certified.certificate.get_stage() == Stage::Settled
-                    && (certified.verify(state).is_ok() || certified.may_name_missing_change(state))
-            });
-            if is_proved || !receives_records {
-                let key = keys.entry(*key_id).or_default();
-                key.settled_versions.insert(version.id, version.holders);
-            }
+            let claim = (*key_id, version.id, version.holders);
+            claims.entry(claim).or_default().extend(settled_record);
         }
+    }
+    let claims = Vec::from_iter(claims);
+    let proved = claims.par_chunks(VERIFICATION_BATCH_LENGTH).flat_map_iter(|claims| {
+        let first_records = claims.iter().filter_map(|(_, records)| records.first().copied());
+        let are_first_valid =
+            CertifiedRecord::confirm_batch(Vec::from_iter(first_records).into_iter(), state);
+        claims.iter().filter(move |(claim, records)| {
+            // T6: a key whose signer a rotation has omitted is real, although it does not verify.
+            let is_proof = |(index, certified): (usize, &&CertifiedRecord)| {
+                let record = &certified.record;
+                (record.key_id, record.compute_version_id(), record.holders) == *claim
+                    && certified.certificate.get_stage() == Stage::Settled
+                    && ((index == 0 && are_first_valid)
+                        || certified.verify(state).is_ok()
+                        || certified.may_name_missing_change(state))
+            };
+            !receives_records || records.iter().enumerate().any(is_proof)
+        })
+    });
+    let mut keys = BTreeMap::<_, KeyShares>::new();
+    for ((key_id, version, holders), _) in proved.collect::<Vec<_>>() {
+        keys.entry(*key_id).or_default().settled_versions.entry(*version).or_insert(*holders);
     }
     keys
 }
