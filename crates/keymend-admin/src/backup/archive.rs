@@ -155,8 +155,15 @@ impl Archive {
         if path.exists() { read_json(&path) } else { Ok(T::default()) }
     }
 
-    /// The archives of 0.2.0-alpha.2 have no index until their next export.
+    /// Fails if the index is missing, unless the archive can be of 0.2.0-alpha.2, which wrote none.
+    /// Every release that writes a log into the archive's cluster file also writes an index.
     pub(crate) fn load_index(&self) -> Result<Index> {
+        ensure!(
+            self.directory.join(INDEX_FILE_NAME).exists()
+                || self.load_state()?.get_log_heads().is_empty(),
+            "{INDEX_FILE_NAME} is missing, so the archive can lack keys: the copy is incomplete, or the \
+             first export has not finished"
+        );
         self.read_optional_file(INDEX_FILE_NAME)
     }
 

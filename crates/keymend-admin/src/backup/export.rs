@@ -27,6 +27,7 @@ use super::archive::{Archive, ArchivedKey, Index};
 use super::coverage::Coverage;
 use super::node_state::fetch_node_state;
 use crate::import::session::ask_all_nodes;
+use crate::key_listing::KeyListing;
 use crate::text::format_list;
 use crate::{DEFAULT_NAMESPACE, Progress, list_granted_scopes};
 use crate::{Error as AdminError, Observer, Outcome, Refusal};
@@ -182,23 +183,17 @@ async fn exchange_timestamps(
 impl Export<'_> {
     /// Exports the keys of `scope` that the archive lacks, while it lists them.
     async fn export_scope(&mut self, scope: Option<Namespace>, coverage: &Coverage) -> Result<()> {
-        let (mut scan, mut missing) = (self.client.scan_keys(scope)?, Vec::new());
-        let unresolved_ids = loop {
-            match scan.fetch_page().await {
-                Ok(Some(keys)) => {
-                    self.key_count += keys.len();
-                    missing.extend(
-                        keys.into_iter().filter(|key| !coverage.is_verifiable(&key.record.key_id)),
-                    );
-                }
-                Ok(None) => break Vec::new(),
-                Err(keymend_client::Error::UnresolvedKeys(key_ids)) => break key_ids,
-                Err(error) => return Err(error.into()),
-            }
+        let (mut listing, mut missing) =
+            (KeyListing::new(self.client.scan_keys(scope)?), Vec::new());
+        while let Some(keys) = listing.fetch_page().await? {
+            self.key_count += keys.len();
+            missing
+                .extend(keys.into_iter().filter(|key| !coverage.is_verifiable(&key.record.key_id)));
             if missing.len() >= CHUNK_KEY_COUNT {
                 self.export_chunk(take(&mut missing)).await?;
             }
-        };
+        }
+        let unresolved_ids = listing.unresolved_ids;
         self.key_count += unresolved_ids.len();
         for key_id in unresolved_ids.into_iter().filter(|key_id| !coverage.is_verifiable(key_id)) {
             self.missing_count += 1;

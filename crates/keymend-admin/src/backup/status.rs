@@ -57,15 +57,16 @@ pub async fn check_coverage(
         damaged_segment_count: coverage.damaged_segment_count,
         ..CoverageReport::default()
     };
+    let mut count_key = |key_id: KeyId| {
+        report.key_count += 1;
+        report.unverified_count += usize::from(!coverage.is_verified(&key_id));
+        report.unarchived_key_ids.extend((!coverage.is_archived(&key_id)).then_some(key_id));
+    };
     let count_page = |keys: Vec<KeyDetails>| {
-        for key_id in keys.iter().map(|key| key.record.key_id) {
-            report.key_count += 1;
-            report.unverified_count += usize::from(!coverage.is_verified(&key_id));
-            report.unarchived_key_ids.extend((!coverage.is_archived(&key_id)).then_some(key_id));
-        }
+        keys.iter().for_each(|key| count_key(key.record.key_id));
         Ok(true)
     };
-    list_keys(client, namespace, count_page).await?;
+    list_keys(client, namespace, count_page).await?.into_iter().for_each(count_key);
     Ok(Outcome { result: require_coverage(&report), report })
 }
 
@@ -91,16 +92,20 @@ fn describe_missing_restrictions(
         let [archived, current] = states.each_ref().map(|(state, holds)| {
             let mut restrictions = Restrictions::default();
             restrictions.add_keys(state, holds, [*key_id]);
-            let targets = [FreezeTarget::Cluster, FreezeTarget::Namespace(namespace)];
-            restrictions.is_stopped |=
-                targets.iter().any(|target| state.find_freeze(*target).is_some());
             (state.get_key_status(key_id) == KeyStatus::Destroyed, restrictions)
         });
         let [archived_policies, policies] = [archived_state, state]
             .map(|state| state.get_policies(PolicyScope::Namespace(namespace)));
+        // A freeze of the new cluster replaces a wide one, so that cannot stand for another restriction.
+        let lacks_freeze = |target| {
+            state.find_freeze(target).is_some() && archived_state.find_freeze(target).is_none()
+        };
+        let needs_stop = current.1.is_stopped
+            || lacks_freeze(FreezeTarget::Cluster)
+            || lacks_freeze(FreezeTarget::Namespace(namespace));
         archived.0 != current.0
             || policies.iter().any(|policy| !archived_policies.contains(policy))
-            || (current.1.is_stopped && !archived.1.is_stopped)
+            || (needs_stop && !archived.1.is_stopped)
             || current.1.policies.iter().any(|policy| !archived.1.policies.contains(policy))
     };
     let key_ids: Vec<_> =

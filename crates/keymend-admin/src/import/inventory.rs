@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use keymend_client::{Client, Error};
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
@@ -62,6 +62,8 @@ impl InventoryScope {
 pub struct Inventory {
     /// The keys of which a node has shown a valid certificate.
     pub key_ids: BTreeSet<KeyId>,
+    /// The keys that the catalog knows, and for which the listing had no certificate.
+    pub unresolved_ids: BTreeSet<KeyId>,
     /// The tags of all keys that an import or a restore has brought in, in the scope or not.
     imported_tags: BTreeSet<u64>,
     /// The namespace of each key, by the hash of its public key.
@@ -97,8 +99,9 @@ impl Inventory {
     /// Lists all namespaces, because any of them can have a public key of the import (I3). Then asks
     /// the holders of the queried seeds for their shares.
     ///
-    /// X3: a listing can fail, or lack unresolved keys. A restore proceeds without it, and then also asks for
-    /// the keys that records name, whose restrictions a restored key with their public key inherits.
+    /// X3: a listing can fail. A restore proceeds without it, and then also asks for the keys that records
+    /// name, whose restrictions a restored key with their public key inherits. The holders of an unresolved
+    /// key are asked too. An import fails while they may still have it, because its public key is unknown.
     pub async fn collect_keys(
         observer: &dyn Observer,
         client: &Client,
@@ -124,8 +127,9 @@ impl Inventory {
                 let recorded_ids = list_recorded_key_ids(&client.get_cluster_state());
                 seeds.extend(recorded_ids.iter().map(|key_id| key_id.get_seed()));
             }
-            result => result?,
+            result => inventory.unresolved_ids.extend(result?),
         }
+        seeds.extend(inventory.unresolved_ids.iter().map(|key_id| key_id.get_seed()));
         let find_listed_version = |seed: Seed| {
             let key_id = select_by_seed(&inventory.key_ids, seed).next();
             (seed, key_id.and_then(|key_id| Some(inventory.settled_versions.get(&key_id)?.digest)))
@@ -147,6 +151,8 @@ impl Inventory {
                 key_ids.any(|key_id| inventory.awaits_repair(&state, &key_id))
             });
             if queries.is_empty() || Instant::now() >= deadline {
+                let hidden_ids = inventory.list_hidden_keys(&state);
+                ensure!(is_restore || hidden_ids.is_empty(), Error::UnresolvedKeys(hidden_ids));
                 let claims = inventory.list_untested_claims(&state);
                 inventory.proved_shares =
                     prove_claims(client, DEFAULT_NAMESPACE.parse()?, claims).await;
@@ -154,6 +160,12 @@ impl Inventory {
             }
             tokio::time::sleep(REPAIR_POLL_INTERVAL).await;
         }
+    }
+
+    /// Returns the unresolved keys that silent holders may still have.
+    pub fn list_hidden_keys(&self, state: &ClusterState) -> Vec<KeyId> {
+        let unseen = self.unresolved_ids.difference(&self.key_ids).copied();
+        unseen.filter(|key_id| self.get_condition(state, key_id) != Condition::Missing).collect()
     }
 
     async fn query_holders(
@@ -273,7 +285,8 @@ impl Inventory {
             let layouts = state.get_active_layouts();
             let mut evidence = KeyEvidence::new(layouts.map(|layout| layout.select_holders(seed)));
             let holders = evidence.placements.iter().flatten();
-            let absent = holders.filter(|holder| !self.has_listing_failed || !is_silent(holder));
+            let is_unlisted = self.has_listing_failed || self.unresolved_ids.contains(key_id);
+            let absent = holders.filter(|holder| !is_unlisted || !is_silent(holder));
             evidence.holders.extend(absent.map(|holder| (*holder, Denial::Absent.into())));
             return evidence;
         };
@@ -405,7 +418,12 @@ impl Inventory {
     /// is restored (P9). A key that has settled in this cluster has won its seed.
     pub fn find_conflict(&self, entry: &ImportEntry, is_restore: bool) -> Option<KeyId> {
         let duplicates = self.list_duplicates(&entry.descriptor).filter(|_| !is_restore);
-        let mut others = select_by_seed(&self.key_ids, entry.key_id.get_seed()).chain(duplicates);
+        let seed = entry.key_id.get_seed();
+        // An unresolved key keeps its name. Without one, its seed is the hash of its public key.
+        let unresolved = [seed, entry.descriptor.hash_public_key()]
+            .into_iter()
+            .flat_map(|seed| select_by_seed(&self.unresolved_ids, seed).filter(|_| !is_restore));
+        let mut others = select_by_seed(&self.key_ids, seed).chain(duplicates).chain(unresolved);
         others.find(|other| *other != entry.key_id && entry.original.is_none())
     }
 }

@@ -65,9 +65,10 @@ pub async fn propose_import(
         inventory = Inventory::collect_keys(observer, client, scope, false).await?;
     }
     let recorded_key_ids = list_recorded_key_ids(&state);
+    let known_key_ids = &inventory.key_ids | &inventory.unresolved_ids;
     for entry in &mut entries {
         if !recorded_key_ids.contains(&entry.key_id) {
-            adopt_known_id(&state, entry, &inventory.key_ids);
+            adopt_known_id(&state, entry, &known_key_ids);
         }
         if inventory.get_condition(&state, &entry.key_id) == Condition::Missing {
             entry.original = inventory.find_original(&entry.key_id);

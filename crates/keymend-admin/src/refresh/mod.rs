@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
-use keymend_client::{Client, KeyScan};
+use keymend_client::Client;
 use keymend_types::cluster::ClusterState;
 use keymend_types::encoding::{encode_value, hash_parts};
 use keymend_types::{KeyId, Namespace, NodeId};
@@ -20,6 +20,7 @@ pub use self::metrics::ScheduleMetrics;
 pub use self::progress::ProgressFile;
 pub use self::schedule::{PassReport, RefreshSchedule, ScheduleOptions};
 use crate::cluster_status::{ClusterStatus, get_live_node};
+use crate::key_listing::KeyListing;
 use crate::{Error, Result, get_unix_time_ms};
 
 /// The longest time that one request's keys take at the job's rate.
@@ -139,16 +140,13 @@ impl<'a> RefreshJob<'a> {
         };
         let (batch_size, mut listing_error) = (self.get_batch_size(), None);
         let scan = self.client.resume_scan(selection.namespace, &progress.cursor)?;
-        let fetch_batches =
-            async |(mut scan, error): (KeyScan, &mut Option<_>)| -> Option<(Vec<Batch>, KeyScan)> {
-                let keys = scan.fetch_page().await.map_err(|cause| *error = Some(cause)).ok()??;
-                let key_ids = keys.iter().map(|key| key.record.key_id).filter(is_pending).collect();
-                let cursor = scan.get_cursor().map(Vec::from);
-                Some((split_keys(key_ids, batch_size, cursor), scan))
-            };
-        let pages = stream::unfold((scan, &mut listing_error), async |(scan, error)| {
-            let (batches, scan) = fetch_batches((scan, &mut *error)).await?;
-            Some((stream::iter(batches), (scan, error)))
+        let start = (KeyListing::new(scan), &mut listing_error);
+        let pages = stream::unfold(start, async |(mut listing, error)| {
+            let keys = listing.fetch_resolved_page().await;
+            let keys = keys.map_err(|cause| *error = Some(cause)).ok()??;
+            let key_ids = keys.iter().map(|key| key.record.key_id).filter(is_pending).collect();
+            let cursor = listing.scan.get_cursor().map(Vec::from);
+            Some((stream::iter(split_keys(key_ids, batch_size, cursor)), (listing, error)))
         });
         self.run_batches(pages.flatten(), true).await?;
         self.deferred_ids.extend(progress.failed_ids);

@@ -16,6 +16,7 @@ use super::metrics::ScheduleMetrics;
 use super::{CONCURRENCY, compute_batch_size, pace_batches, refresh_batch};
 use crate::cluster_status::ClusterStatus;
 use crate::get_unix_time_ms;
+use crate::key_listing::KeyListing;
 
 /// 2020-01-01. A lower version number counts dealings, and is no time.
 const MIN_DEALING_TIME_MS: u64 = 1_577_836_800_000;
@@ -29,8 +30,6 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
 /// The listing runs at most this many times as fast as the refreshes.
 const LISTING_RATE_FACTOR: f64 = 50.0;
-const MAX_PAGE_ATTEMPT_COUNT: usize = 3;
-const PAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Refreshes the keys whose shares are old, or of unknown age.
 pub struct RefreshSchedule {
@@ -126,16 +125,17 @@ impl RefreshSchedule {
     async fn refresh_due_keys(&self, scan: KeyScan, report: &mut PassReport) {
         let rate = self.options.keys_per_second;
         let report = parking_lot::Mutex::new(report);
-        let pages = stream::unfold((scan, Instant::now()), async |(mut scan, start_at)| {
+        let listing = KeyListing::new(scan);
+        let pages = stream::unfold((listing, Instant::now()), async |(mut listing, start_at)| {
             sleep_until(start_at).await;
-            let keys = fetch_page(&mut scan).await;
+            let keys = listing.fetch_resolved_page().await;
             let keys = keys.map_err(|error| report.lock().listing_error = Some(error)).ok()??;
             let duration = Duration::from_secs_f64(keys.len() as f64 / rate / LISTING_RATE_FACTOR);
             let due_keys = self.select_due_keys(&keys, &mut report.lock());
             let batches = due_keys.chunks(compute_batch_size(rate));
             let batches: Vec<BTreeMap<_, _>> =
                 batches.map(|batch| batch.iter().copied().collect()).collect();
-            Some((stream::iter(batches), (scan, Instant::now() + duration)))
+            Some((stream::iter(batches), (listing, Instant::now() + duration)))
         });
         let start_batch = |dealing_times: BTreeMap<KeyId, u64>| {
             let key_ids = dealing_times.keys().copied().collect();
@@ -181,17 +181,6 @@ impl RefreshSchedule {
 /// for a dealing of a release before 0.2.0-alpha.4, and after wrong clocks have dated a version ahead.
 fn find_dealing_time(number: u64, now_ms: u64) -> Option<u64> {
     (MIN_DEALING_TIME_MS..=now_ms + MAX_CLOCK_OFFSET_MS).contains(&number).then_some(number)
-}
-
-/// Repeats a failed request, since a new pass would list all earlier keys again.
-async fn fetch_page(scan: &mut KeyScan) -> keymend_client::Result<Option<Vec<Key>>> {
-    for _ in 1..MAX_PAGE_ATTEMPT_COUNT {
-        match scan.fetch_page().await {
-            Ok(page) => return Ok(page),
-            Err(_) => sleep(PAGE_RETRY_DELAY).await,
-        }
-    }
-    scan.fetch_page().await
 }
 
 #[cfg(test)]

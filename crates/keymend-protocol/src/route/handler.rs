@@ -105,10 +105,15 @@ fn select_named_key(context: &Context, reconciler: &Reconciler, seed: Seed) -> O
 fn can_coordinate_creation(context: &Context, reconciler: &Reconciler, request: &Request) -> bool {
     let Some(seed) = request.get_placement_seed() else { return false };
     // X3: every holder can be repairing a lost key in vain.
-    let is_restore = matches!(&request.item.operation, Operation::ImportKey(arguments) if arguments.entry.original.is_some());
-    let lacks_entry = |key_id: KeyId| context.keys.get_entry(&key_id).is_none();
-    let is_repairing =
-        !is_restore && reconciler.list_seed_tasks(seed).next().is_some_and(lacks_entry);
+    let is_replaced = |key_id: &KeyId| match &request.item.operation {
+        Operation::ImportKey(arguments) => {
+            arguments.entry.original.is_some()
+                || (arguments.entry.key_id == *key_id && reconciler.is_unrecoverable(key_id))
+        }
+        _ => false,
+    };
+    let awaits_share = |key_id| !is_replaced(&key_id) && context.keys.get_entry(&key_id).is_none();
+    let is_repairing = reconciler.list_seed_tasks(seed).next().is_some_and(awaits_share);
     let newest = context.cluster.get_newest_layout();
     !is_repairing
         && newest.is_some_and(|placement| placement.select_holders(seed).contains(&context.id))

@@ -99,7 +99,13 @@ fn check_report(report: PassReport) -> Result<()> {
         return Ok(());
     }
     if let Some(error) = report.listing_error {
-        return Err(error).context("the listing of the keys is incomplete");
+        let summary = "the listing of the keys is incomplete";
+        return match error {
+            keymend_client::Error::UnresolvedKeys(_) => {
+                Err(error).context(Failure::Incomplete(summary.into()))
+            }
+            _ => Err(error).context(summary),
+        };
     }
     let cause = match report.first_error {
         Some((key_id, error)) => anyhow::Error::new(error).context(format!("key {key_id}")),

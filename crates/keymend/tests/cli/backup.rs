@@ -301,3 +301,42 @@ async fn warning_on_a_full_standard_error_keeps_the_exit_code() {
     let output = command.stderr(fs::File::create("/dev/full").unwrap()).output().unwrap();
     assert_eq!(output.status.code(), Some(1));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archive_without_its_index_is_incomplete_until_the_next_export() {
+    const VERIFY: &str = "backup verify --archive archive --recovery-key 1.key";
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
+    for _ in 0..2 {
+        workspace.run_command("key create --scheme ed25519");
+        workspace.run_command("backup export --archive archive");
+    }
+    let segment = fs::read_dir(workspace.get_path("archive/keys")).unwrap().next().unwrap();
+    fs::remove_file(segment.unwrap().path()).unwrap();
+    fs::remove_file(workspace.get_path("archive/index.json")).unwrap();
+    workspace.expect_error(1, VERIFY, "index.json is missing");
+    assert_eq!(workspace.run_json("backup export --archive archive")["exported_count"], 1);
+    workspace.run_command(VERIFY);
+}
+
+/// P10: a freeze of the new cluster replaces an archived freeze of the cluster or of a namespace.
+#[tokio::test(flavor = "multi_thread")]
+async fn archived_freeze_does_not_stand_for_a_later_restriction() {
+    const STATUS: &str = "backup status --archive archive";
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.run_command("backup export --archive archive");
+    for restriction in [
+        "freeze cluster",
+        "freeze namespace default",
+        &format!("key disable {key_id} --operator-key operator-2.key"),
+    ] {
+        workspace.run_command(&format!("{restriction} --operator-key operator-1.key"));
+        workspace.expect_error(1, STATUS, &key_id);
+        workspace.run_command("backup export --archive archive");
+        workspace.run_command(STATUS);
+    }
+}

@@ -11,7 +11,7 @@ use crate::support::{Workspace, wait_until};
 const CHECK: &str = "cluster status --check";
 
 /// Waits until [`CHECK`] prints `text` and exits with `exit_code`.
-fn wait_for_check(workspace: &Workspace, exit_code: i32, text: &str) {
+pub fn wait_for_check(workspace: &Workspace, exit_code: i32, text: &str) {
     wait_until(&format!("`{CHECK}` exits with {exit_code} and prints {text:?}"), || {
         let output = workspace.build_command(CHECK).output().unwrap();
         output.status.code() == Some(exit_code)
@@ -20,7 +20,7 @@ fn wait_for_check(workspace: &Workspace, exit_code: i32, text: &str) {
 }
 
 /// Restarts `node_ids` together, after `edit_directory` has changed each data directory.
-async fn restart_with_edit(
+pub async fn restart_with_edit(
     workspace: &Workspace,
     cluster: &LocalCluster,
     node_ids: &[NodeId],

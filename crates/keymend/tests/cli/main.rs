@@ -29,6 +29,7 @@ mod keys;
 mod layout;
 mod local;
 mod long_history;
+mod lost_keys;
 mod minority;
 mod operations;
 mod ordering;

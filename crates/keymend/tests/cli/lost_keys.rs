@@ -1,0 +1,147 @@
+//! One lost key affects only itself: in bulk commands, and in the check of a replacement.
+
+use std::fs;
+
+use keymend_protocol::{KeyId, NodeId};
+use keymend_testbed::LocalCluster;
+use serde_json::Value;
+
+use crate::catalog::{restart_with_edit, wait_for_check};
+use crate::import::{ECDSA, compute_point, format_scalar};
+use crate::support::{APPROVAL, Workspace, check_output, wait_until};
+
+/// Prints the number of bytes that the process has received.
+const BYTE_COUNTER: &str = r#"
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <sys/socket.h>
+static _Atomic long byte_count;
+ssize_t recv(int socket, void *buffer, size_t length, int flags) {
+    ssize_t result = recvfrom(socket, buffer, length, flags, NULL, NULL);
+    if (result > 0) byte_count += result;
+    return result;
+}
+__attribute__((destructor)) static void print_count(void) { fprintf(stderr, "\n%ld", byte_count); }
+"#;
+
+/// Restores the first `holder_count` holders of the key that `create_key` adds to their earlier share
+/// files. Returns the key and all its holders.
+async fn lose_new_key(
+    workspace: &Workspace,
+    cluster: &LocalCluster,
+    holder_count: usize,
+    create_key: impl FnOnce() -> String,
+) -> (KeyId, [NodeId; 5]) {
+    let get_path =
+        |node_id: NodeId, name: &str| workspace.get_path(&format!("node-{node_id}/{name}"));
+    for node_id in cluster.get_node_ids() {
+        wait_until("the creations have settled", || {
+            workspace.run_json(&format!("node status {node_id}"))["keys"]["unsettled"] == 0
+        });
+        fs::copy(get_path(node_id, "data/shares"), get_path(node_id, "backup")).unwrap();
+    }
+    let key_id: KeyId = create_key().parse().unwrap();
+    wait_until("every catalog has the row", || {
+        cluster.get_node_ids().iter().all(|node_id| {
+            let content = fs::read(get_path(*node_id, "data/catalog")).unwrap();
+            content.windows(key_id.0.len()).any(|bytes| bytes == key_id.0)
+        })
+    });
+    let state = cluster.get_cluster_state();
+    let holders = state.get_newest_layout().unwrap().select_holders(key_id.get_seed());
+    for node_id in &holders[..holder_count] {
+        cluster.kill_node(*node_id).await.unwrap();
+    }
+    restart_with_edit(workspace, cluster, &holders[..holder_count], |directory| {
+        fs::copy(directory.with_file_name("backup"), directory.join("shares")).unwrap();
+    })
+    .await;
+    wait_for_check(workspace, 1, "unrecoverable");
+    wait_until("the nodes have compared their keys", || {
+        cluster.get_node_ids().iter().all(|node_id| {
+            let recovery = &workspace.run_json(&format!("node status {node_id}"))["recovery"];
+            recovery["is_complete"] == true
+                && recovery["is_catalog_unchecked"] == false
+                && (recovery["unrecoverable"] == 1 || !holders[..holder_count].contains(node_id))
+        })
+    });
+    (key_id, holders)
+}
+
+/// Imports the private key `secret`, and returns its key ID.
+fn import_key(workspace: &Workspace, secret: u64) -> String {
+    let manifest =
+        format!("scheme,public_key,name\n{ECDSA},{},key-{secret}", compute_point(secret));
+    workspace.open_import(&manifest);
+    let _ = fs::remove_file(workspace.get_path("dealings"));
+    let shares = format!("private_key\n{}", format_scalar(secret));
+    workspace.run_command(&workspace.prepare_dealing(1, "private-key", &shares, "dealings"));
+    assert_eq!(workspace.run_import(0, "dealings")["signed_count"], 1);
+    workspace.run_json(&format!("key show default/key-{secret}"))["key_id"].as_str().unwrap().into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imports_continue_beside_a_key_that_only_the_catalog_knows() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(12).await;
+    let import_and_refresh_key = || {
+        let key_id = import_key(&workspace, 7);
+        workspace.run_command(&format!("key refresh {key_id}"));
+        key_id
+    };
+    let (key_id, _) = lose_new_key(&workspace, &cluster, 5, import_and_refresh_key).await;
+    workspace.expect_error(4, "key list", &format!("unresolved: {key_id}"));
+    import_key(&workspace, 8);
+    let rival = format!("scheme,public_key,name\n{ECDSA},{},key-7", compute_point(9));
+    let proposal = format!("{} {APPROVAL}", workspace.prepare_proposal(&rival));
+    workspace.expect_error(1, &proposal, &format!("as key_id {key_id}"));
+    assert_eq!(import_key(&workspace, 7), key_id.to_string());
+    wait_for_check(&workspace, 0, "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bulk_commands_finish_beside_a_key_that_only_the_catalog_knows() {
+    const CREATE: &str = "key create --scheme ed25519";
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(12).await;
+    workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
+    workspace.run_command(&format!("{CREATE} --count 4"));
+    workspace.run_command("backup export --archive archive");
+    let (key_id, _) = lose_new_key(&workspace, &cluster, 5, || workspace.run_command(CREATE)).await;
+    let run_json = |expected_code, command: &str| -> Value {
+        let (output, _) = workspace.run_with_code(expected_code, &format!("{command} --json"));
+        serde_json::Deserializer::from_str(&output).into_iter().next().unwrap().unwrap()
+    };
+    let status = run_json(1, "backup status --archive archive");
+    assert_eq!(status["unarchived_key_ids"], serde_json::json!([key_id]));
+    assert_eq!(workspace.run_command(&format!("{CREATE} --count 5 --count-existing")).len(), 80);
+    assert_eq!(run_json(4, "backup export --archive archive")["exported_count"], 1);
+    assert_eq!(run_json(4, "refresh schedule --once --max-age 1h")["refreshed"], 5);
+    assert_eq!(run_json(4, "key refresh --all")["refreshed"], 5);
+}
+
+/// T8: the nodes that have lost one key still count for all their others.
+#[tokio::test(flavor = "multi_thread")]
+async fn check_of_a_replacement_downloads_only_the_keys_at_risk() {
+    const KEY_COUNT: usize = 1000;
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(6).await;
+    workspace.run_command(&format!("key create --scheme ed25519 --count {KEY_COUNT} --timeout 4m"));
+    let create_key = || workspace.run_command("key create --scheme ed25519");
+    let (_, holders) = lose_new_key(&workspace, &cluster, 3, create_key).await;
+    let other = cluster.get_node_ids().into_iter().find(|id| !holders.contains(id)).unwrap();
+    let public_key = workspace.run_command("client keygen unused.key");
+    let library = workspace.compile_library(BYTE_COUNTER);
+    for (node_id, expected_code, expected_text) in
+        [(other, 0, ""), (holders[4], 1, "leaves 1 keys")]
+    {
+        let approve =
+            format!("node approve {node_id} --public-key {public_key} --fence-running --dry-run");
+        let output = workspace.build_command(&approve).env("LD_PRELOAD", library).output().unwrap();
+        let (_, messages) = check_output(output, expected_code, &approve);
+        assert!(messages.contains(expected_text), "{messages}");
+        let byte_count: usize = messages.lines().last().unwrap().parse().unwrap();
+        // One report of each key by each holder has about 500 bytes.
+        assert!((1..500 * KEY_COUNT).contains(&byte_count), "{byte_count} bytes");
+    }
+}

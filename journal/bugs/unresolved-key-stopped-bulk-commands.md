@@ -1,0 +1,17 @@
+# One key that only the catalog knew stopped imports, the refresh schedule and `backup status`
+
+**Found by** a model tester (`backup/2`, `backup/6`, `backup/7`), after the 5 holders of one key were replaced in a cell of 12. Every import failed, also that of the lost keys.
+The schedule's first pass never ended. `backup status` printed no count. A model review (DR 15) noted that only one consumer of a listing repeated a failed page.
+
+**Cause.** A scan ends with `Error::UnresolvedKeys`, and each of its five consumers handled that in its own way: propagated, tolerated, or retried forever.
+
+**Fix.** `KeyListing` is the one consumer. It repeats a failed page after the first, and returns the unresolved IDs as a result.
+
+- `backup status` counts them as keys, and the schedule ends its pass with exit code 4.
+- An import asks their holders. An unresolved key keeps its name and its ID. It stops an import only while silent holders may have it, since its public key could be among the imported ones.
+
+**A second cause** showed only in the test. With the listing fixed, the nodes refused to import the lost key itself: no holder coordinates a creation while it is repairing
+a key of that seed, and only a restore was exempt. K5 promises the import of that key ID too. A holder now coordinates it once it has found the key unrecoverable.
+The recipients' checks are unchanged. If the lost key had been refreshed, the holders then deal a version above its row (K6).
+
+Tests: `lost_keys::imports_continue_beside_a_key_that_only_the_catalog_knows`, `lost_keys::bulk_commands_finish_beside_a_key_that_only_the_catalog_knows`.
