@@ -229,6 +229,14 @@ def test_typed_integer_without_digits_is_refused(custodian, keys, value):
         assert_invalid_input(custodian, keys[0], "--typed-data", text, "message.amount")
 
 
+@pytest.mark.parametrize(
+    ("field_type", "value"), [("bytes", "20270110"), ("bytes2", "1234"), ("bool", "false")]
+)
+def test_typed_value_that_libraries_read_differently_is_refused(custodian, keys, field_type, value):
+    text = build_typed_data(field_type, value)
+    assert_invalid_input(custodian, keys[0], "--typed-data", text, "message.amount")
+
+
 def test_typed_integer_in_a_string_keeps_its_value(sign_text, keys):
     for value, expected in ("0", 0), ("0x0", 0), ("0x0b", 11), ("-0x10", -16), ("-5", -5):
         signature = sign_text(keys[0], "--typed-data", build_typed_data("int256", value))

@@ -2,7 +2,7 @@
 //!
 //! A [`Gateway`] runs beside one client and holds that client's key. It authenticates each request
 //! with Signature Version 4 or a token, and executes it with the SDK, which verifies every answer of
-//! the cluster. It keeps no state. `docs/reference/gateway.md` lists the operations.
+//! the cluster. It stores nothing. `docs/reference/gateway.md` lists the operations.
 
 mod access_key;
 mod error;

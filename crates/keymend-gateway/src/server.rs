@@ -1,13 +1,14 @@
 //! The HTTP server and the AWS JSON 1.1 protocol.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Method, StatusCode};
 use keymend_client::{Client, Namespace, RequestId};
-use keymend_http::{Monitor, Request, Response, build_json_response, read_body, serve_connections};
+use keymend_http::{
+    Monitor, Request, Response, StopToken, build_json_response, read_body, serve_until_stopped,
+};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use uuid::{Builder, Uuid};
@@ -34,6 +35,7 @@ pub struct Gateway {
     pub token_api: Option<TokenApi>,
     monitor: Monitor,
     guard: NamespaceGuard,
+    stop: StopToken,
 }
 
 impl Gateway {
@@ -51,12 +53,14 @@ impl Gateway {
             token_api: None,
             monitor,
             guard: NamespaceGuard::default(),
+            stop: StopToken::new(),
         }
     }
 
-    /// Serves plain HTTP/1.1 on `listener`. It accepts connections until the future is dropped.
-    pub async fn serve_connections(self, listener: TcpListener) -> Infallible {
-        serve_connections(listener, Arc::new(self), Self::answer_request).await
+    /// Serves plain HTTP/1.1 on `listener` until `stop`, and then answers the open requests.
+    pub async fn serve_connections(self, listener: TcpListener, stop: StopToken) {
+        let gateway = Arc::new(Self { stop: stop.clone(), ..self });
+        serve_until_stopped(listener, gateway, Self::answer_request, stop).await;
     }
 
     async fn answer_request(self: Arc<Self>, request: Request) -> Response {
@@ -66,7 +70,7 @@ impl Gateway {
         let start = Instant::now();
         let (response, outcome) = match &self.token_api {
             Some(api) if TokenApi::has_route(request.uri().path()) => {
-                api.answer_request(self.namespace, request).await
+                api.answer_request(self.namespace, &self.stop, request).await
             }
             _ => self.answer_kms_request(request).await,
         };

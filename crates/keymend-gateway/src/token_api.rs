@@ -6,7 +6,7 @@ use http::header::AUTHORIZATION;
 use http::{HeaderMap, Method, StatusCode};
 use keymend_api::decode_free_form_json;
 use keymend_client::{ErrorCode, Namespace};
-use keymend_http::{Request, Response, build_json_response, read_body};
+use keymend_http::{Request, Response, StopToken, build_json_response, read_body};
 use keymend_types::api::RequestError;
 use keymend_wallet::{Error, MAX_BODY_BYTES, Result, Wallet};
 use serde_json::{Value, json};
@@ -45,10 +45,11 @@ impl TokenApi {
     pub(crate) async fn answer_request(
         &self,
         namespace: Namespace,
+        stop: &StopToken,
         request: Request,
     ) -> (Response, String) {
         let (result, status) = if self.is_authenticated(request.headers()) {
-            (self.execute_request(namespace, request).await, None)
+            (self.execute_request(namespace, stop, request).await, None)
         } else {
             let message = "expected the gateway's token as a Bearer token, or as a Basic password";
             let error = RequestError::new(ErrorCode::Unauthenticated, message);
@@ -79,7 +80,12 @@ impl TokenApi {
         extract_token().is_some_and(|token| Sha256::digest(token) == self.token_hash)
     }
 
-    async fn execute_request(&self, namespace: Namespace, request: Request) -> Result<Value> {
+    async fn execute_request(
+        &self,
+        namespace: Namespace,
+        stop: &StopToken,
+        request: Request,
+    ) -> Result<Value> {
         let (head, body) = request.into_parts();
         if head.method != Method::POST {
             return Err(Error::InvalidInput("expected the method POST".into()));
@@ -89,7 +95,7 @@ impl TokenApi {
             SIGN_ROUTE => {
                 self.wallet.execute_request(decode_free_form_json(&body)?, Some(namespace)).await
             }
-            _ => Ok(self.ethereum_rpc.answer_body(&self.wallet, &body).await),
+            _ => Ok(self.ethereum_rpc.answer_body(&self.wallet, stop, &body).await),
         }
     }
 }

@@ -16,9 +16,14 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::crypto::aws_lc_rs;
 use rustls::{ClientConfig, RootCertStore};
+use tokio::sync::Semaphore;
 
 /// An Ethereum node's answer to `eth_getLogs` can be this large.
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
+/// Each request has its own connection. Further ones wait, so a stall cannot exhaust the server's.
+const MAX_REQUEST_COUNT: usize = 1024;
+/// A host that has lost power sends no reset until it is probed.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A server's URL and a pool of connections to it. Clones share the pool.
 ///
@@ -27,6 +32,7 @@ const MAX_RESPONSE_BYTES: usize = 128 << 20;
 pub struct Endpoint {
     uri: Uri,
     client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    permits: Arc<Semaphore>,
 }
 
 impl FromStr for Endpoint {
@@ -47,10 +53,13 @@ impl FromStr for Endpoint {
         };
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
+        connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
+        connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
         connector.enforce_http(false);
         let client = (Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()))
+            .pool_max_idle_per_host(MAX_REQUEST_COUNT)
             .build((connector, config.with_no_client_auth()).into());
-        Ok(Self { uri, client })
+        Ok(Self { uri, client, permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)) })
     }
 }
 
@@ -71,6 +80,7 @@ impl Endpoint {
             request = request.header(AUTHORIZATION, authorization);
         }
         let exchange = async {
+            let _permit = self.permits.acquire().await?;
             let request = request.header(CONTENT_TYPE, "application/json").body(body.into())?;
             let (head, body) = self.client.request(request).await?.into_parts();
             let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?;

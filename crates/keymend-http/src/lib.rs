@@ -10,5 +10,7 @@ pub use client::Endpoint;
 pub use monitoring::Monitor;
 pub use server::{
     Request, RequestBody, Response, bind_listener, build_json_response, read_body,
-    serve_connections,
+    serve_connections, serve_until_stopped,
 };
+/// Asks a server to stop.
+pub use tokio_util::sync::CancellationToken as StopToken;

@@ -1,10 +1,11 @@
 //! A plain HTTP/1.1 server with bounded connections, heads and bodies.
 
 use std::convert::Infallible;
-use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{future, io};
 
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
@@ -14,9 +15,11 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use serde::Serialize;
-use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::Semaphore;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
+
+use crate::StopToken;
 
 /// Callers open one connection per concurrent request, so a stall causes a burst of connections.
 const BACKLOG: u32 = 4096;
@@ -27,6 +30,12 @@ const MAX_HEAD_BYTES: usize = 32 << 10;
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// Keeps the accept loop from spinning while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// At `MAX_CONNECTION_COUNT`, one more connection is asked to close after each such interval.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(1);
+/// Bounds the wait of a closing connection for a caller that does not read its response.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Bounds the wait for open requests. The process is ended 5 s after a signal.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A body that has not been read yet.
 pub type RequestBody = hyper::body::Incoming;
@@ -53,29 +62,83 @@ where
     S: Send + Sync + 'static,
     F: Future<Output = Response> + Send + 'static,
 {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-    loop {
-        let permit = permits.clone().acquire_owned().await.expect("nothing closes it");
+    serve_until_stopped(listener, state, answer_request, StopToken::new()).await;
+    future::pending().await
+}
+
+/// Like [`serve_connections`] until `stop`. It then closes `listener`, and answers the open requests.
+pub async fn serve_until_stopped<S, F>(
+    listener: TcpListener,
+    state: Arc<S>,
+    answer_request: fn(Arc<S>, Request) -> F,
+    stop: StopToken,
+) where
+    S: Send + Sync + 'static,
+    F: Future<Output = Response> + Send + 'static,
+{
+    let (permits, eviction) =
+        (Arc::new(Semaphore::new(MAX_CONNECTION_COUNT)), Arc::new(Notify::new()));
+    let accept_connection = async || loop {
         let Ok((stream, _)) = listener.accept().await else {
+            eviction.notify_one();
             sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
-        let state = state.clone();
-        let service = service_fn(move |request| {
-            let response = answer_request(state.clone(), request);
-            async { Ok::<_, Infallible>(response.await) }
-        });
+        loop {
+            if let Ok(permit) = permits.clone().try_acquire_owned() {
+                return (stream, permit);
+            }
+            // It wakes the oldest connection, which closes at once if it is idle.
+            eviction.notify_one();
+            drop(timeout(EVICTION_INTERVAL, permits.acquire()).await);
+        }
+    };
+    while let Some((stream, permit)) = stop.run_until_cancelled(accept_connection()).await {
+        let (state, eviction, stop) = (state.clone(), eviction.clone(), stop.clone());
         tokio::spawn(async move {
-            // A connection's error concerns only its caller, which sees it too.
-            let _ = stream.set_nodelay(true);
-            let _ = http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(READ_TIMEOUT)
-                .max_buf_size(MAX_HEAD_BYTES)
-                .serve_connection(TokioIo::new(stream), service)
+            let closure = async {
+                stop.run_until_cancelled(eviction.notified()).await;
+            };
+            serve_connection(stream, |request| answer_request(state.clone(), request), closure)
                 .await;
             drop(permit);
         });
+    }
+    drop(listener);
+    drop(timeout(DRAIN_TIMEOUT, permits.acquire_many(MAX_CONNECTION_COUNT as u32)).await);
+}
+
+/// Serves `stream` until `closure` completes and the current request is answered.
+async fn serve_connection<F: Future<Output = Response>>(
+    stream: TcpStream,
+    answer_request: impl Fn(Request) -> F,
+    closure: impl Future<Output = ()>,
+) {
+    let answer_lock = Semaphore::new(1);
+    let service = service_fn(|request| {
+        let (permit, response) = (answer_lock.try_acquire(), answer_request(request));
+        async {
+            let _permit = permit;
+            Ok::<_, Infallible>(response.await)
+        }
+    });
+    // A connection's error concerns only its caller, which sees it too.
+    let _ = stream.set_nodelay(true);
+    let mut connection = pin!(
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(READ_TIMEOUT)
+            .max_buf_size(MAX_HEAD_BYTES)
+            .serve_connection(TokioIo::new(stream), service)
+    );
+    tokio::select! {
+        biased;
+        _ = &mut connection => return,
+        () = closure => connection.as_mut().graceful_shutdown(),
+    }
+    tokio::select! {
+        _ = connection => {}
+        () = async { drop(answer_lock.acquire().await); sleep(WRITE_TIMEOUT).await } => {}
     }
 }
 

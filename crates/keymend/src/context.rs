@@ -11,6 +11,7 @@ use keymend_admin::{Session, SessionOptions};
 use keymend_api::{ClusterFile, read_key_file};
 use keymend_client::{Client, ClientOptions};
 use keymend_crypto::identity::SigningKey;
+use keymend_http::StopToken;
 use keymend_node::LogQueue;
 use keymend_protocol::cluster::ClusterState;
 use keymend_testbed::{CLIENT_KEY_FILE_NAME, CLUSTER_FILE_NAME};
@@ -143,19 +144,34 @@ impl Context {
 
     /// Runs `future` on a new runtime. SIGINT and SIGTERM drop it, so that its destructors run.
     pub fn run_until_interrupted<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
-        self.run_until_signal(future, Err(Failure::Interrupted.into()), exit_as_interrupted)
+        self.run_until_signal(exit_as_interrupted, async |stop| {
+            tokio::select! {
+                biased;
+                () = stop.cancelled() => Err(Failure::Interrupted.into()),
+                result = future => result,
+            }
+        })
     }
 
     /// Like [`Self::run_until_interrupted`], for a server, whose regular end is a signal.
     pub fn run_server(&self, future: impl Future<Output = Result<()>>) -> Result<()> {
-        self.run_until_signal(future, Ok(()), || std::process::exit(0))
+        self.run_graceful_server(async |stop| {
+            stop.run_until_cancelled(future).await.unwrap_or(Ok(()))
+        })
+    }
+
+    /// Like [`Self::run_server`], but a signal only cancels the token, and `serve` has 5 s to return.
+    pub fn run_graceful_server(
+        &self,
+        serve: impl AsyncFnOnce(StopToken) -> Result<()>,
+    ) -> Result<()> {
+        self.run_until_signal(|| std::process::exit(0), serve)
     }
 
     fn run_until_signal<T>(
         &self,
-        future: impl Future<Output = Result<T>>,
-        signal_result: Result<T>,
         exit_process: fn() -> !,
+        run: impl AsyncFnOnce(StopToken) -> Result<T>,
     ) -> Result<T> {
         // A connection to each of 1,000 nodes exceeds the usual soft limit of 1,024 descriptors.
         let limit = getrlimit(Resource::Nofile);
@@ -168,11 +184,10 @@ impl Context {
         let _ = tracing_subscriber::registry().with(log).with(filter).try_init();
         let interruption = watch_signals(exit_process)?;
         let result = tokio::runtime::Runtime::new()?.block_on(async {
-            let result = tokio::select! {
-                biased;
-                _ = interruption => signal_result,
-                result = future => result,
-            };
+            let stop = StopToken::new();
+            let guard = stop.clone().drop_guard();
+            tokio::spawn(async move { drop((interruption.await, guard)) });
+            let result = run(stop).await;
             if let Some(client) = self.client.get() {
                 client.update_cluster_file().await;
             }

@@ -2,6 +2,8 @@
 
 use std::fmt::Display;
 
+use alloy_primitives::B256;
+use keymend_http::StopToken;
 use keymend_wallet::Error;
 use serde_json::{Value, json};
 
@@ -11,8 +13,9 @@ pub(super) const PARSE_ERROR: i32 = -32700;
 pub(super) const INVALID_REQUEST: i32 = -32600;
 pub(super) const METHOD_NOT_FOUND: i32 = -32601;
 pub(super) const INVALID_PARAMS: i32 = -32602;
-/// The codes of EIP-1474. Libraries repeat neither, so a transaction is not sent twice.
-pub(super) const RESOURCE_UNAVAILABLE: i32 = -32002;
+/// The codes of EIP-1474. Libraries repeat none of them, so a transaction is not sent twice.
+const INVALID_INPUT: i32 = -32000;
+const RESOURCE_UNAVAILABLE: i32 = -32002;
 const TRANSACTION_REJECTED: i32 = -32003;
 
 /// The gateway's own error, or that of the Ethereum node.
@@ -22,6 +25,65 @@ pub(super) struct RpcError(pub(super) Value);
 impl RpcError {
     pub(super) fn new(code: i32, message: impl Display) -> Self {
         Self(json!({ "code": code, "message": message.to_string() }))
+    }
+
+    fn with_code(code: i32, name: &str, message: impl Display) -> Self {
+        let error = Self::new(code, message).with_data("code", name.into());
+        error.with_data("retryable", (code == RESOURCE_UNAVAILABLE).into())
+    }
+
+    pub(super) fn unavailable(message: impl Display) -> Self {
+        Self::with_code(RESOURCE_UNAVAILABLE, "unavailable", message)
+    }
+
+    /// The transaction `hash` of another call has `nonce`.
+    pub(super) fn nonce_taken(nonce: u64, hash: B256) -> Self {
+        let message = format!("nonce {nonce} is taken by the transaction {hash} of another call");
+        Self::with_code(INVALID_INPUT, "nonce_taken", message).with_data("taken_by", json!(hash))
+    }
+
+    /// `owner` has `nonce`, and can be the payment of this call.
+    pub(super) fn nonce_used(nonce: u64, owner: impl Display) -> Self {
+        let message = format!("nonce {nonce} is used by {owner}; this call may have been paid");
+        Self::with_code(INVALID_INPUT, "nonce_used", message)
+    }
+
+    /// Converts the node's answer to `eth_sendRawTransaction`, and keeps its message.
+    pub(super) fn into_refusal(self) -> Self {
+        let error = Self::with_code(INVALID_INPUT, "node_refused", self.get_message());
+        error.with_data("node_error", self.0)
+    }
+
+    /// Converts an error of the node while it completes a transaction. It keeps a revert's `data`.
+    pub(super) fn into_node_error(mut self) -> Self {
+        if self.is_transient() {
+            return Self::unavailable(self.get_message());
+        }
+        if self.0["code"] == TRANSACTION_REJECTED {
+            self.0["code"] = INVALID_INPUT.into();
+        }
+        self
+    }
+
+    /// Returns whether this is an outage, a rate limit or a timeout, and no verdict of the node.
+    pub(super) fn is_transient(&self) -> bool {
+        let code = self.0["code"].as_i64();
+        code.is_some_and(|code| [RESOURCE_UNAVAILABLE.into(), -32005, -32603, 429].contains(&code))
+            || self.mentions_any(&["timeout", "timed out", "deadline exceeded", "connection"])
+    }
+
+    /// Nodes agree on no codes for these cases, only on parts of their messages.
+    pub(super) fn mentions_any(&self, phrases: &[&str]) -> bool {
+        let message = self.get_message().to_ascii_lowercase();
+        !message.contains("revert") && phrases.iter().any(|phrase| message.contains(phrase))
+    }
+
+    pub(super) fn get_message(&self) -> &str {
+        self.0["message"].as_str().unwrap_or_default()
+    }
+
+    pub(super) fn has_code(&self, name: &str) -> bool {
+        self.0["data"]["code"] == name
     }
 
     /// Adds the field `name` to `data`, unless the Ethereum node has made that a string.
@@ -44,4 +106,13 @@ impl From<Error> for RpcError {
         };
         Self(json!({ "code": code, "message": error.to_string(), "data": error }))
     }
+}
+
+/// Drops `future` at a stop signal, so that the other calls of its batch are still answered.
+pub(super) async fn run_until_stopped<T>(
+    stop: &StopToken,
+    future: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let result = stop.run_until_cancelled(future).await;
+    result.unwrap_or_else(|| Err(RpcError::unavailable("the gateway stops")))
 }

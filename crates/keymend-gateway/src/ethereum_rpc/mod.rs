@@ -1,18 +1,28 @@
 //! Ethereum's signer methods over JSON-RPC 2.0. The Ethereum node answers all other methods.
 
+mod call;
 mod error;
+mod history;
 mod node;
+mod signer;
+
+use std::sync::Arc;
 
 use alloy_primitives::Address;
-use error::{INVALID_PARAMS, INVALID_REQUEST, METHOD_NOT_FOUND, PARSE_ERROR, Result, RpcError};
+use call::Call;
+use error::{
+    INVALID_PARAMS, INVALID_REQUEST, METHOD_NOT_FOUND, PARSE_ERROR, Result, RpcError,
+    run_until_stopped,
+};
 use futures_util::future::join_all;
 use keymend_api::{decode_free_form_json, quote_value};
 use keymend_client::Namespace;
-use keymend_wallet::ethereum::{EthereumRequest, derive_address, parse_address};
+use keymend_http::StopToken;
+use keymend_wallet::ethereum::{derive_address, parse_address};
 use keymend_wallet::{Account, Endpoint, Transaction, TransactionFormat, Wallet};
 use node::EthereumNode;
 use serde_json::{Value, json};
-use tokio::sync::Mutex;
+use signer::Signer;
 
 /// The limit of geth.
 const MAX_BATCH_SIZE: usize = 1000;
@@ -42,15 +52,7 @@ const FORWARDED_PREFIXES: [&str; 18] = [
 #[derive(Debug)]
 pub struct EthereumRpc {
     node: Option<EthereumNode>,
-    signers: Vec<Signer>,
-}
-
-#[derive(Debug)]
-struct Signer {
-    address: Address,
-    account: Account,
-    /// Held from reading the next nonce until the node has the transaction.
-    nonce_lock: Mutex<()>,
+    signers: Vec<Arc<Signer>>,
 }
 
 impl EthereumRpc {
@@ -68,17 +70,26 @@ impl EthereumRpc {
     ) -> keymend_wallet::Result<()> {
         wallet.check_namespace(std::slice::from_ref(&account), Some(namespace)).await?;
         let address = derive_address(&wallet.fetch_account_key(account.clone()).await?)?;
-        self.signers.push(Signer { address, account, nonce_lock: Mutex::default() });
+        self.signers.push(Arc::new(Signer::new(address, account)));
         Ok(())
     }
 
     /// Answers one call or a batch.
-    pub(crate) async fn answer_body(&self, wallet: &Wallet, body: &[u8]) -> Value {
+    pub(crate) async fn answer_body(
+        &self,
+        wallet: &Wallet,
+        stop: &StopToken,
+        body: &[u8],
+    ) -> Value {
         let answer_call = async |mut call: Value| {
             let params = call.get_mut("params").map(Value::take).filter(|params| !params.is_null());
+            let params = params.unwrap_or(json!([]));
             let result = match call["method"].as_str() {
+                Some(method @ ("eth_signTransaction" | "eth_sendTransaction")) => {
+                    self.execute_transaction(wallet, stop, method, &params[0]).await
+                }
                 Some(method) => {
-                    self.execute_method(wallet, method, params.unwrap_or(json!([]))).await
+                    run_until_stopped(stop, self.execute_method(wallet, method, params)).await
                 }
                 None => Err(RpcError::new(
                     INVALID_REQUEST,
@@ -103,8 +114,6 @@ impl EthereumRpc {
             "eth_accounts" | "eth_requestAccounts" => {
                 return Ok(self.signers.iter().map(|signer| signer.address.to_string()).collect());
             }
-            "eth_signTransaction" => return self.sign_transaction(wallet, &params[0], false).await,
-            "eth_sendTransaction" => return self.sign_transaction(wallet, &params[0], true).await,
             "personal_sign" => (TransactionFormat::PersonalMessage, 1),
             "eth_sign" => (TransactionFormat::PersonalMessage, 0),
             "eth_signTypedData" | "eth_signTypedData_v4" => (TransactionFormat::TypedData, 0),
@@ -124,42 +133,32 @@ impl EthereumRpc {
         Ok(wallet.sign_transaction(&accounts, &message).await?.encode_text().into())
     }
 
-    async fn sign_transaction(
+    async fn execute_transaction(
         &self,
         wallet: &Wallet,
+        stop: &StopToken,
+        method: &str,
         request: &Value,
-        is_sent: bool,
     ) -> Result<Value> {
-        let mut request = EthereumRequest::from_json(request.clone())?;
-        let from = request.from.ok_or_else(|| RpcError::new(INVALID_PARAMS, "from is missing"))?;
-        let signer = self.find_signer(from)?;
-        let recipient_node = is_sent.then(|| self.get_node("eth_sendTransaction")).transpose()?;
-        let mut _nonce_guard = None;
-        if let Some(node) = &self.node {
-            node.fill_request(&mut request).await?;
-            if request.nonce.is_none() {
-                _nonce_guard = Some(signer.nonce_lock.lock().await);
-                let params = json!([from, "pending"]);
-                request.nonce = Some(node.fetch_quantity("eth_getTransactionCount", params).await?);
+        let mut call = Call::from_json(request.clone())?;
+        let execute_call = async {
+            let from = call.request.from;
+            let signer = self.find_signer(
+                from.ok_or_else(|| RpcError::new(INVALID_PARAMS, "from is missing"))?,
+            )?;
+            if method == "eth_signTransaction" {
+                let signing = signer.sign_transaction(wallet, self.node.as_ref(), &mut call);
+                return run_until_stopped(stop, signing).await;
             }
-        }
-        // Only the same complete transaction can use an approval, or be repeated without paying twice.
-        let attach_request = |error: RpcError| error.with_data("transaction", request.to_json());
-        let transaction = request.build_transaction()?;
-        let signed =
-            wallet.sign_transaction(std::slice::from_ref(&signer.account), &transaction).await;
-        let signed = signed.map_err(|error| attach_request(error.into()))?.encode_text();
-        match recipient_node {
-            Some(node) => node
-                .call_method("eth_sendRawTransaction", json!([signed]))
-                .await
-                .map_err(attach_request),
-            None => Ok(signed.into()),
-        }
+            Ok(json!(
+                signer.send_transaction(wallet, self.get_node(method)?, stop, &mut call).await?
+            ))
+        };
+        execute_call.await.map_err(|error| call.describe_error(error))
     }
 
-    fn find_signer(&self, address: Address) -> Result<&Signer> {
-        self.signers.iter().find(|signer| signer.address == address).ok_or_else(|| {
+    fn find_signer(&self, address: Address) -> Result<Arc<Signer>> {
+        self.signers.iter().find(|signer| signer.address == address).cloned().ok_or_else(|| {
             RpcError::new(
                 INVALID_PARAMS,
                 format!("{address} is no --ethereum-account of the gateway"),

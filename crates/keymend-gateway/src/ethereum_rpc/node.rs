@@ -2,26 +2,43 @@
 
 use std::time::Duration;
 
-use alloy_primitives::U256;
+use alloy_primitives::{Address, B256, U256};
 use keymend_wallet::Endpoint;
 use keymend_wallet::ethereum::{EthereumRequest, Quantity};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::error::{RESOURCE_UNAVAILABLE, Result, RpcError};
+use super::error::{INVALID_PARAMS, Result, RpcError};
+use super::history::Payment;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The answers to a transaction that the node already has.
+const KNOWN_PHRASES: [&str; 4] =
+    ["already known", "alreadyknown", "already imported", "known transaction"];
+/// The answers to a transaction whose nonce is mined or pending.
+const USED_NONCE_PHRASES: [&str; 3] = ["nonce too low", "oldnonce", "replacement"];
+
+/// The result of `eth_sendRawTransaction`.
 #[derive(Debug)]
+pub(super) enum Outcome {
+    Accepted {
+        is_new: bool,
+    },
+    /// A transaction has the nonce, and the node does not report it as this one.
+    NonceUsed(RpcError),
+    Refused(RpcError),
+    Unknown(String),
+}
+
+#[derive(Clone, Debug)]
 pub(super) struct EthereumNode(pub(super) Endpoint);
 
 impl EthereumNode {
     pub(super) async fn call_method(&self, method: &str, params: Value) -> Result<Value> {
         let body = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
         let answer = self.0.post_json("", None, body.to_string().into(), TIMEOUT).await;
-        let fail = |problem| {
-            RpcError::new(RESOURCE_UNAVAILABLE, format!("{method}: Ethereum node {problem}"))
-        };
+        let fail = |problem| RpcError::unavailable(format!("{method}: Ethereum node {problem}"));
         let (status, body) = answer.map_err(fail)?;
         let mut fields: serde_json::Map<_, _> = serde_json::from_slice(&body).unwrap_or_default();
         match (fields.remove("error"), fields.remove("result")) {
@@ -31,14 +48,63 @@ impl EthereumNode {
         }
     }
 
-    /// Sets the missing fields of `request`, except its nonce.
+    /// Sends `payment`. After any error, it asks whether the node has the transaction nonetheless.
+    pub(super) async fn send_payment(&self, payment: &Payment) -> Outcome {
+        let error = match self.call_method("eth_sendRawTransaction", json!([payment.signed])).await
+        {
+            Ok(Value::String(_)) => return Outcome::Accepted { is_new: true },
+            Ok(_) => RpcError::unavailable("eth_sendRawTransaction returned no hash"),
+            Err(error) => error,
+        };
+        let is_known = match error.mentions_any(&KNOWN_PHRASES) {
+            true => Ok(true),
+            false => self.has_transaction(payment.compute_hash()).await,
+        };
+        match is_known {
+            Ok(true) => Outcome::Accepted { is_new: false },
+            Err(error) => Outcome::Unknown(error.get_message().into()),
+            Ok(false) if error.is_transient() => Outcome::Unknown(error.get_message().into()),
+            Ok(false) if error.mentions_any(&USED_NONCE_PHRASES) => Outcome::NonceUsed(error),
+            Ok(false) => Outcome::Refused(error),
+        }
+    }
+
+    /// Returns whether the transaction `hash` is pending or mined.
+    pub(super) async fn has_transaction(&self, hash: B256) -> Result<bool> {
+        match self.call_method("eth_getTransactionByHash", json!([hash])).await {
+            Ok(transaction) => Ok(!transaction.is_null()),
+            Err(error) => Err(RpcError::unavailable(error.get_message())),
+        }
+    }
+
+    pub(super) async fn fetch_pending_count(&self, address: Address) -> Result<u64> {
+        let params = json!([address, "pending"]);
+        Ok(self.fetch_quantity("eth_getTransactionCount", params).await?.0.saturating_to())
+    }
+
+    /// Sets the missing fields of `request`, except its nonce. Its chain must be the node's.
     pub(super) async fn fill_request(&self, request: &mut EthereumRequest) -> Result<()> {
-        if request.chain_id.is_none() {
-            request.chain_id = Some(self.fetch_quantity("eth_chainId", json!([])).await?);
+        let chain_id = self.fetch_quantity("eth_chainId", json!([])).await?;
+        let Quantity(requested_id) = *request.chain_id.get_or_insert(chain_id);
+        if requested_id != chain_id.0 {
+            let message =
+                format!("chainId is {requested_id}, but that of --ethereum-rpc is {}", chain_id.0);
+            return Err(RpcError::new(INVALID_PARAMS, message));
         }
         if request.gas.is_none() {
             request.gas =
                 Some(self.fetch_quantity("eth_estimateGas", json!([request.to_json()])).await?);
+        }
+        let mut base_fee = None;
+        if !request.uses_gas_price() && request.max_fee_per_gas.is_none() {
+            base_fee = self.fetch_base_fee().await?;
+            if base_fee.is_none() {
+                if request.transaction_type.or(request.max_priority_fee_per_gas).is_some() {
+                    let message = "the chain has no base fee; omit type and maxPriorityFeePerGas";
+                    return Err(RpcError::new(INVALID_PARAMS, message));
+                }
+                request.gas_price = Some(self.fetch_quantity("eth_gasPrice", json!([])).await?);
+            }
         }
         if request.uses_gas_price() {
             if request.gas_price.is_none() {
@@ -54,9 +120,7 @@ impl EthereumNode {
             }
         };
         request.max_priority_fee_per_gas = Some(Quantity(priority_fee));
-        if request.max_fee_per_gas.is_none() {
-            let block = self.call_method("eth_getBlockByNumber", json!(["latest", false])).await?;
-            let base_fee = parse_quantity("baseFeePerGas", &block["baseFeePerGas"])?.0;
+        if let Some(Quantity(base_fee)) = base_fee {
             // Twice the base fee still suffices after 5 full blocks.
             let max_fee = base_fee.saturating_mul(U256::from(2)).saturating_add(priority_fee);
             request.max_fee_per_gas = Some(Quantity(max_fee));
@@ -64,13 +128,22 @@ impl EthereumNode {
         Ok(())
     }
 
-    pub(super) async fn fetch_quantity(&self, method: &str, params: Value) -> Result<Quantity> {
-        parse_quantity(method, &self.call_method(method, params).await?)
+    /// Returns `None` on a chain without EIP-1559.
+    async fn fetch_base_fee(&self) -> Result<Option<Quantity>> {
+        let block = self.call_method("eth_getBlockByNumber", json!(["latest", false])).await;
+        let block = block.map_err(RpcError::into_node_error)?;
+        let fee = &block["baseFeePerGas"];
+        let has_fee = !(block.is_object() && fee.is_null());
+        has_fee.then(|| parse_quantity("baseFeePerGas", fee)).transpose()
+    }
+
+    async fn fetch_quantity(&self, method: &str, params: Value) -> Result<Quantity> {
+        let value = self.call_method(method, params).await.map_err(RpcError::into_node_error)?;
+        parse_quantity(method, &value)
     }
 }
 
 fn parse_quantity(name: &str, value: &Value) -> Result<Quantity> {
-    Quantity::deserialize(value).map_err(|error| {
-        RpcError::new(RESOURCE_UNAVAILABLE, format!("the Ethereum node's {name}: {error}"))
-    })
+    Quantity::deserialize(value)
+        .map_err(|error| RpcError::unavailable(format!("the Ethereum node's {name}: {error}")))
 }

@@ -62,6 +62,15 @@ impl EthereumRequest {
         self.transaction_type.map_or(self.gas_price.is_some(), |value| value.0 < U256::from(2))
     }
 
+    /// Returns whether it has the chain ID, the nonce, the gas and the fees.
+    pub fn is_complete(&self) -> bool {
+        let fee = match self.uses_gas_price() {
+            true => self.gas_price,
+            false => self.max_fee_per_gas.and(self.max_priority_fee_per_gas),
+        };
+        [self.chain_id, self.nonce, self.gas, fee].iter().all(Option::is_some)
+    }
+
     /// Encodes the transaction. Only `from`, `to`, `type`, `value`, `data` and `accessList` are optional.
     pub fn build_transaction(&self) -> Result<Transaction> {
         let reject = |problem: &str| Err(reject_field(FORMAT, problem));

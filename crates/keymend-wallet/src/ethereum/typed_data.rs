@@ -41,6 +41,10 @@ pub(crate) fn decode_typed_data(value: &Value) -> Result<(TypedData, B256)> {
     let reject = |field: &str, problem: &dyn std::fmt::Display| {
         reject_field(format_args!("{FORMAT}: {field}"), problem)
     };
+    if let salt @ Value::String(_) = &value["domain"]["salt"] {
+        check_value(&DynSolType::FixedBytes(32), salt)
+            .map_err(|(_, problem)| reject("domain.salt", &problem))?;
+    }
     let contract = domain.verifying_contract.map(|text| parse_address(&text)).transpose();
     let typed_data = TypedData {
         domain: alloy_dyn_abi::Eip712Domain::new(
@@ -93,6 +97,16 @@ fn check_value(expected: &DynSolType, value: &Value) -> Result<(), (String, Stri
         (_, Value::Null) => Err((String::new(), "it is missing".into())),
         (DynSolType::Address, Value::String(text)) => {
             parse_address(text).map(drop).map_err(|problem| (String::new(), problem))
+        }
+        // Other libraries read a string without the prefix as UTF-8 text.
+        (DynSolType::Bytes | DynSolType::FixedBytes(_), Value::String(text))
+            if !text.is_empty() && !text.starts_with("0x") =>
+        {
+            Err((String::new(), format!("{} is not hex with the prefix 0x", quote_value(text))))
+        }
+        // ethers reads the string "false" as true.
+        (DynSolType::Bool, Value::String(_)) => {
+            Err((String::new(), "it is a string; expected true or false".into()))
         }
         _ => {
             let is_integer = matches!(expected, DynSolType::Int(_) | DynSolType::Uint(_));

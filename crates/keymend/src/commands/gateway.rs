@@ -13,6 +13,7 @@ use keymend_protocol::Namespace;
 use keymend_wallet::{Endpoint, Wallet};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde_json::json;
+use tokio::net::TcpListener;
 use zeroize::Zeroizing;
 
 use super::key::DEFAULT_NAMESPACE;
@@ -56,12 +57,19 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    /// Serves until SIGINT or SIGTERM. Callers retry the requests that these signals interrupt.
+    /// Serves until SIGINT or SIGTERM, and then answers the open requests.
     pub fn run(self, context: &Context) -> Result<()> {
-        context.run_server(self.serve_requests(context))
+        context.run_graceful_server(async |stop| {
+            let Some(result) = stop.run_until_cancelled(self.create_gateway(context)).await else {
+                return Ok(());
+            };
+            let (gateway, listener) = result?;
+            gateway.serve_connections(listener, stop).await;
+            Ok(())
+        })
     }
 
-    async fn serve_requests(self, context: &Context) -> Result<()> {
+    async fn create_gateway(self, context: &Context) -> Result<(Gateway, TcpListener)> {
         let Self { namespace, listen, allow_remote, .. } = self;
         ensure!(
             listen.ip().is_loopback() || allow_remote,
@@ -96,7 +104,7 @@ impl Arguments {
         )?;
         let mut gateway = Gateway::new(client, namespace, access_key);
         gateway.token_api = token_api;
-        match gateway.serve_connections(listener).await {}
+        Ok((gateway, listener))
     }
 
     async fn create_token_api(

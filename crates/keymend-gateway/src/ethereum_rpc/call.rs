@@ -1,0 +1,96 @@
+//! The parameter of `eth_sendTransaction`, and the object with which a caller repeats it.
+
+use alloy_primitives::{B256, Bytes, keccak256};
+use keymend_types::encoding::hash_value;
+use keymend_wallet::Transaction;
+use keymend_wallet::ethereum::EthereumRequest;
+use serde_json::{Value, json};
+
+use super::error::{INVALID_PARAMS, Result, RpcError};
+use super::history::{CallId, Payment};
+
+/// The field of `data.transaction` that has the call's ID, the digest and any signed bytes, in hex.
+///
+/// The caller carries them, so that they outlast the gateway's process.
+const REPETITION_FIELD: &str = "repetition";
+
+#[derive(Debug)]
+pub(super) struct Call {
+    pub(super) id: CallId,
+    pub(super) request: EthereumRequest,
+    /// Whether `request` is an unchanged `data.transaction` with a nonce. It then replaces nothing.
+    pub(super) is_repetition: bool,
+    pub(super) signed: Option<Bytes>,
+    has_own_nonce: bool,
+}
+
+impl Call {
+    pub(super) fn from_json(mut value: Value) -> Result<Self> {
+        let field = value.as_object_mut().and_then(|fields| fields.remove(REPETITION_FIELD));
+        let request = EthereumRequest::from_json(value)?;
+        let (id, has_own_nonce) = (CallId::new(rand::random()), request.nonce.is_some());
+        let mut call = Self { id, request, is_repetition: false, signed: None, has_own_nonce };
+        let Some(field) = field else { return Ok(call) };
+        let decode_field = || {
+            let bytes = const_hex::decode(field.as_str()?).ok()?;
+            let (id, rest) = bytes.split_first_chunk()?;
+            let (digest, signed) = rest.split_first_chunk()?;
+            Some((CallId::new(*id), B256::new(*digest), Bytes::copy_from_slice(signed)))
+        };
+        let (id, digest, signed) = decode_field().ok_or_else(|| {
+            let message = format!("{REPETITION_FIELD} is not the value from data.transaction");
+            RpcError::new(INVALID_PARAMS, message)
+        })?;
+        // A caller that has changed the object, such as its fee, asks for another transaction.
+        if call.compute_digest().is_ok_and(|actual| actual == digest) {
+            (call.id, call.is_repetition) = (id, true);
+            call.signed = Some(signed).filter(|signed| !signed.is_empty());
+        }
+        Ok(call)
+    }
+
+    /// Adds the object that repeats this call to `error`, and any transaction that may be mined.
+    pub(super) fn describe_error(mut self, mut error: RpcError) -> RpcError {
+        if !self.has_own_nonce && self.signed.is_none() {
+            match error.has_code("approval_pending") {
+                // Only this transaction can use the approval.
+                true => self.is_repetition = true,
+                // No signature exists, and the next call takes the nonce.
+                false => self.request.nonce = None,
+            }
+        }
+        let mut transaction = self.request.to_json();
+        if (self.is_repetition || self.signed.is_some())
+            && let Ok(digest) = self.compute_digest()
+        {
+            let signed = self.signed.clone().unwrap_or_default();
+            let bytes = [&self.id[..], &digest[..], &signed].concat();
+            transaction[REPETITION_FIELD] = const_hex::encode_prefixed(bytes).into();
+        }
+        if let Some(signed) = &self.signed {
+            error = error.with_data("transaction_id", json!(keccak256(signed)));
+            error = error.with_data("signed", json!(signed));
+        }
+        error.with_data("transaction", transaction)
+    }
+
+    pub(super) fn compute_digest(&self) -> Result<B256> {
+        match self.request.build_transaction()? {
+            Transaction::Ethereum { unsigned, .. } => Ok(keccak256(unsigned)),
+            _ => unreachable!("an EthereumRequest builds an Ethereum transaction"),
+        }
+    }
+
+    pub(super) fn compute_effect_hash(&self) -> B256 {
+        let EthereumRequest { to, value, data, input, .. } = &self.request;
+        let data = data.as_ref().or(input.as_ref()).cloned().unwrap_or_default();
+        B256::new(hash_value("keymend/1/gateway-effect", &(to, value.unwrap_or_default(), data)))
+    }
+
+    /// Returns `None` until the call is signed.
+    pub(super) fn build_payment(&self) -> Result<Option<Payment>> {
+        let (call_id, digest, effect_hash) =
+            (self.id, self.compute_digest()?, self.compute_effect_hash());
+        Ok(self.signed.clone().map(|signed| Payment { call_id, digest, effect_hash, signed }))
+    }
+}

@@ -1,0 +1,293 @@
+"""A caller that follows the gateway's reference pays each withdrawal exactly once."""
+
+import contextlib
+import itertools
+import random
+import secrets
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import chains
+import pytest
+import requests
+from chains import ETHER
+from custodian import Cosigner, format_rule
+from faulty_node import TOKEN, FaultyNode, RestartableGateway, lose_request, lose_response
+from local_cluster import TIMEOUT_S
+from processes import NAMESPACE, start_anvil, wait_until
+from web3 import Web3
+
+SEND, LOOKUP = "eth_sendRawTransaction", "eth_getTransactionByHash"
+STEPS = ["eth_chainId", "eth_estimateGas", "eth_getBlockByNumber", "eth_getTransactionCount", SEND]
+
+
+@dataclass
+class Service:
+    chain: Web3
+    node: FaultyNode
+    cosigner: Cosigner
+    gateway: RestartableGateway
+    sender: str
+
+    def build_withdrawal(self, value=ETHER, **fields):
+        recipient = Web3.to_checksum_address(secrets.token_bytes(20))
+        return {"from": self.sender, "to": recipient, "value": hex(value)} | fields
+
+    def send_transaction(self, fields):
+        return self.gateway.call_method("eth_sendTransaction", fields)
+
+    def expect_error(self, fields, code, name):
+        """Return the error's data."""
+        answer = self.send_transaction(fields)
+        assert "error" in answer
+        assert (answer["error"]["code"], answer["error"]["data"].get("code")) == (code, name)
+        return answer["error"]["data"]
+
+    def withdraw_with_retries(self, fields):
+        """Follow the reference, and return the hash. Only regular stops end the gateway."""
+        request, deadline = fields, time.monotonic() + 2 * TIMEOUT_S
+        while time.monotonic() < deadline:
+            with contextlib.suppress(requests.ConnectionError):
+                answer = self.send_transaction(request)
+                if "result" in answer:
+                    return answer["result"]
+                data = answer["error"].get("data", {})
+                if data.get("code") == "nonce_taken":
+                    self.chain.eth.wait_for_transaction_receipt(data["taken_by"])
+                    request = fields
+                else:
+                    assert answer["error"]["code"] == -32002, answer
+                    request = data.get("transaction", request)
+            time.sleep(0.1)
+        pytest.fail(f"the withdrawal {fields} did not succeed")
+
+    def restart_gateway(self):
+        self.gateway.process.kill()
+        self.gateway.start_process()
+
+    def stop_mining(self):
+        self.chain.provider.make_request("evm_setAutomine", [False])
+
+    def assert_paid_once(self, withdrawals, hashes):
+        self.chain.provider.make_request("evm_mine", [])
+        for fields, transaction_hash in zip(withdrawals, hashes, strict=True):
+            assert self.chain.eth.get_balance(fields["to"]) == int(fields["value"], 16)
+            assert self.chain.eth.get_transaction_receipt(transaction_hash)["to"] == fields["to"]
+
+
+@pytest.fixture
+def service(request, custodian, sender, tmp_path):
+    """The parameter is the gateway's timeout in seconds."""
+    approval = {"threshold": 1, "above": "5"}
+    rule = format_rule("ether", chain=chains.ETHEREUM_CHAIN, any_recipient=True, approval=approval)
+    (tmp_path / "token").write_text(TOKEN)
+    with contextlib.ExitStack() as stack:
+        chain = stack.enter_context(start_anvil())
+        chain.provider.make_request("anvil_setBalance", [sender, hex(10_000 * ETHER)])
+        node = FaultyNode(chain.provider.endpoint_uri)
+        cosigner = stack.enter_context(custodian.start_cosigner(rule, can_lose_power=True))
+        options = ["--namespace", NAMESPACE, "--ethereum-account", custodian.ecdsa_key.key_id]
+        options += ["--ethereum-rpc", stack.enter_context(node.serve_calls())]
+        options += ["--cosigner-url", cosigner.url, "--token-file", tmp_path / "token"]
+        options += ["--timeout", getattr(request, "param", TIMEOUT_S)]
+        gateway = RestartableGateway(options, custodian.cluster.get_environment(), stack)
+        gateway.start_process()
+        yield Service(chain, node, cosigner, gateway, sender)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_faults_at_each_step_pay_each_withdrawal_once(service, seed):
+    generator, has_failed = random.Random(seed), threading.Event()
+
+    def stop_gateway(forward_call):
+        answer = forward_call()
+        service.gateway.process.terminate()
+        time.sleep(0.3)
+        return answer
+
+    def cut_cosigner_power(forward_call):
+        service.cosigner.cut_power()
+        return forward_call()
+
+    def lose_response_and_lookup(forward_call):
+        service.node.faults[LOOKUP] = lose_request
+        forward_call()
+
+    faults = lose_request, lose_response, lose_response_and_lookup, stop_gateway, cut_cosigner_power
+    cases = list(itertools.product(STEPS, faults))
+    generator.shuffle(cases)
+    withdrawals, hashes = [], []
+    for step, fault in cases:
+
+        def inject_fault(forward_call, fault=fault):
+            answer = fault(forward_call)
+            has_failed.set()
+            return answer
+
+        has_failed.clear()
+        service.node.lag_s = generator.choice([0, 0.5])
+        service.node.faults = {step: inject_fault}
+        group = [service.build_withdrawal() for _ in range(generator.randint(1, 4))]
+        with ThreadPoolExecutor(len(group)) as executor:
+            results = executor.map(service.withdraw_with_retries, group)
+            assert has_failed.wait(TIMEOUT_S)
+            if fault is stop_gateway:
+                assert service.gateway.process.wait(TIMEOUT_S) == 0
+                service.gateway.start_process()
+            elif fault is cut_cosigner_power:
+                service.cosigner.start_process()
+            hashes += results
+        withdrawals += group
+    service.assert_paid_once(withdrawals, hashes)
+    assert service.chain.eth.get_transaction_count(service.sender) == len(withdrawals)
+
+
+@pytest.mark.parametrize("is_answered", [True, False])
+def test_stop_signal_answers_a_signed_send(service, is_answered):
+    def stop_gateway(forward_call):
+        answer = forward_call()
+        service.gateway.process.terminate()
+        time.sleep(0.5) if is_answered else service.gateway.process.wait()
+        return answer
+
+    service.node.faults[SEND] = stop_gateway
+    withdrawal = service.build_withdrawal()
+    answer = service.send_transaction(withdrawal)
+    assert service.gateway.process.wait(TIMEOUT_S) == 0
+    transaction_hash = answer.get("result") or answer["error"]["data"]["transaction_id"]
+    service.assert_paid_once([withdrawal], [transaction_hash])
+
+
+@pytest.mark.parametrize("fault", [lose_request, lose_response])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_repetition_after_an_unknown_outcome_has_the_same_hash(service, fault, is_restarted):
+    service.node.faults = {SEND: fault, LOOKUP: lose_request}
+    withdrawals = [service.build_withdrawal() for _ in range(2)]
+    data = service.expect_error(withdrawals[0], -32002, "outcome_unknown")
+    if is_restarted:
+        service.restart_gateway()
+    else:
+        # The unknown nonce neither goes to the next payment nor blocks it.
+        service.assert_paid_once(withdrawals[1:], [service.withdraw_with_retries(withdrawals[1])])
+    for _ in range(2):
+        assert service.send_transaction(data["transaction"])["result"] == data["transaction_id"]
+    service.assert_paid_once(withdrawals[:1], [data["transaction_id"]])
+
+
+@pytest.mark.parametrize("service", [3], indirect=True)
+def test_sends_during_an_outage_fail_together_and_replace_no_later_payment(service):
+    service.stop_mining()
+    service.cosigner.kill_process()
+    withdrawals = [service.build_withdrawal() for _ in range(30)]
+    start = time.monotonic()
+    with ThreadPoolExecutor(len(withdrawals)) as executor:
+        answers = list(executor.map(service.send_transaction, withdrawals))
+    # In sequence, they would take 90 s.
+    assert time.monotonic() - start < 45
+    service.cosigner.start_process()
+    service.chain.provider.make_request("anvil_mine", ["0x3"])
+    repetitions = [service.build_withdrawal()]
+    repetitions += [answer["error"]["data"]["transaction"] for answer in answers[:3]]
+    hashes = [service.withdraw_with_retries(fields) for fields in repetitions]
+    service.assert_paid_once([repetitions[0], *withdrawals[:3]], hashes)
+
+
+def test_lagging_node_and_dropped_transaction_reuse_no_nonce(service):
+    service.stop_mining()
+    service.node.lag_s = 1
+    withdrawals = [service.build_withdrawal() for _ in range(12)]
+    with ThreadPoolExecutor(10) as executor:
+        hashes = list(executor.map(service.withdraw_with_retries, withdrawals[:10]))
+    service.chain.provider.make_request("anvil_dropAllTransactions", [])
+    time.sleep(2.5)
+    hashes.append(service.withdraw_with_retries(withdrawals[10]))
+    service.restart_gateway()
+    hashes.append(service.withdraw_with_retries(withdrawals[11]))
+    service.assert_paid_once(withdrawals, hashes)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_approved_transaction_replaces_no_other_payment(service, is_restarted):
+    service.stop_mining()
+    large = service.build_withdrawal(9 * ETHER, maxPriorityFeePerGas=hex(10**10))
+    data = service.expect_error(large, -32002, "approval_pending")
+    withdrawal = service.build_withdrawal()
+    transaction_hash = service.withdraw_with_retries(withdrawal)
+    service.cosigner.run_approver("alice", "approve", data["approval_id"], "--yes")
+    if is_restarted:
+        service.restart_gateway()
+        service.expect_error(data["transaction"], -32000, "nonce_used")
+    else:
+        # A library can remove the fields that it does not know.
+        standard_fields = {k: v for k, v in data["transaction"].items() if k != "repetition"}
+        for fields in data["transaction"], standard_fields:
+            error = service.expect_error(fields, -32000, "nonce_taken")
+            assert error["taken_by"] == transaction_hash
+    service.assert_paid_once([withdrawal], [transaction_hash])
+
+
+def test_equal_withdrawals_are_not_merged(service):
+    withdrawal = service.build_withdrawal(9 * ETHER)
+    first, second = (service.expect_error(withdrawal, -32002, "approval_pending") for _ in "ab")
+    service.cosigner.run_approver("alice", "approve", first["approval_id"], "--yes")
+    transaction_hash = service.withdraw_with_retries(first["transaction"])
+    service.expect_error(second["transaction"], -32000, "nonce_taken")
+    service.assert_paid_once([withdrawal], [transaction_hash])
+
+
+def test_caller_can_raise_the_fee_and_cancel(service):
+    service.stop_mining()
+    withdrawal = service.build_withdrawal()
+    service.withdraw_with_retries(withdrawal)
+    service.withdraw_with_retries(service.build_withdrawal())
+    fees = {"maxFeePerGas": hex(10**11), "maxPriorityFeePerGas": hex(10**10)}
+    cancellation = service.build_withdrawal(0, to=service.sender, nonce=1, **fees)
+    hashes = [
+        service.withdraw_with_retries(fields)
+        for fields in (withdrawal | fees | {"nonce": 0}, cancellation)
+    ]
+    service.assert_paid_once([withdrawal], hashes[:1])
+    assert service.chain.eth.get_transaction_receipt(hashes[1])["status"] == 1
+
+
+def test_refusal_of_the_node_is_no_denial_and_frees_the_nonce(service):
+    service.chain.provider.make_request("anvil_setBalance", [service.sender, hex(2 * ETHER)])
+    refused = service.build_withdrawal(3 * ETHER, gas=hex(21_000))
+    service.expect_error(refused, -32000, "node_refused")
+    withdrawal = service.build_withdrawal()
+    service.assert_paid_once([withdrawal], [service.withdraw_with_retries(withdrawal)])
+
+
+def test_disconnected_caller_leaves_its_nonce_taken(service):
+    has_disconnected = threading.Event()
+
+    def delay_request(forward_call):
+        has_disconnected.wait(TIMEOUT_S)
+        time.sleep(0.5)
+        return forward_call()
+
+    service.stop_mining()
+    service.node.faults[SEND] = delay_request
+    withdrawals = [service.build_withdrawal() for _ in range(2)]
+    with service.gateway.open_call("eth_sendTransaction", withdrawals[0]):
+        wait_until(lambda: not service.node.faults)
+    has_disconnected.set()
+    transaction_hash = service.withdraw_with_retries(withdrawals[1])
+    service.assert_paid_once(withdrawals[1:], [transaction_hash])
+    assert service.chain.eth.get_balance(withdrawals[0]["to"]) == ETHER
+
+
+def test_node_completes_no_transaction_of_another_chain(service):
+    fields = service.build_withdrawal(chainId=1, gas=21_000)
+    for method in "eth_signTransaction", "eth_sendTransaction":
+        error = service.gateway.call_method(method, fields)["error"]
+        assert error["code"] == -32602
+        assert "chainId is 1, but that of --ethereum-rpc is 31337" in error["message"]
+
+
+def test_chain_without_a_base_fee_gets_a_gas_price(service):
+    service.node.faults["eth_getBlockByNumber"] = lambda _: {"result": {"number": "0x1"}}
+    answer = service.send_transaction(service.build_withdrawal())
+    assert service.chain.eth.get_transaction(answer["result"])["type"] == 0
