@@ -1,5 +1,7 @@
 //! The requester's job for one range: it decodes the responses and verifies each share (R11).
 
+use std::ops::RangeInclusive;
+
 use keymend_crypto::THRESHOLD;
 use parking_lot::Mutex;
 
@@ -7,6 +9,7 @@ use super::RangeBody;
 use super::verify::{Answers, verify_shares};
 use crate::api::BlockReason;
 use crate::authorize::Verifiers;
+use crate::backlog::is_misplaced;
 use crate::cluster::ClusterState;
 use crate::key::{KeyEntry, PackedEntry, Stage};
 use crate::{Context, KeyId, NodeId};
@@ -37,11 +40,16 @@ impl RangeChecker {
             && self.cluster.may_lack_peer_changes() == context.cluster.may_lack_peer_changes()
     }
 
-    /// `responses` has at most one body of each helper.
-    pub(crate) fn check_range(&self, responses: Vec<(NodeId, RangeBody)>) -> CheckedRange {
+    /// `responses` has at most one body of each helper. Items outside `key_ids` are ignored.
+    pub(crate) fn check_range(
+        &self,
+        key_ids: RangeInclusive<KeyId>,
+        responses: Vec<(NodeId, RangeBody)>,
+    ) -> CheckedRange {
         let (mut checked, mut shares, mut origins) =
             (CheckedRange::default(), Vec::new(), Vec::new());
-        for answers in group_answers(responses) {
+        let is_requested = |answers: &Answers| key_ids.contains(&answers.target.key_id);
+        for answers in group_answers(responses).into_iter().filter(is_requested) {
             let origin = (answers.target.key_id, answers.senders);
             let prepare_key = |key: &_| self.verifiers.lock().prepare_key(key);
             match answers.authenticate_record((&self.cluster, self.own_id), None, prepare_key) {
@@ -57,6 +65,10 @@ impl RangeChecker {
             match version {
                 // R6: any other version needs the holders' views.
                 Some(version) if version.get_stage() != Stage::Settled => {}
+                // I4: only a task can tell whether anything but retired nodes attests this key.
+                Some(version)
+                    if (self.cluster.get_active_layouts())
+                        .all(|layout| is_misplaced(&version.record, layout)) => {}
                 Some(version) => {
                     let entry = KeyEntry { versions: vec![version], ..KeyEntry::default() };
                     checked.entries.push((origin.0, entry.into()))

@@ -9,6 +9,7 @@ use keymend_crypto::{Curve, SecretScalar, ShareIndex, THRESHOLD};
 use super::{Contribution, RepairTarget, select_record_sender};
 use crate::NodeId;
 use crate::api::BlockReason::{self, CommitmentCheckFailed, HelperRefused};
+use crate::backlog::is_misplaced;
 use crate::cluster::ClusterState;
 use crate::key::{CertificateCheck, CertifiedRecord, HeldVersion, VersionId};
 
@@ -59,14 +60,19 @@ impl Answers {
         let index = record.find_index(own_id).ok_or(CommitmentCheckFailed)?;
         // Three equal certificates need no check if they name the creation layout. The key may never
         // have been in another layout, whose holders could then include 3 corrupt nodes (V1).
+        // I4: an invented record chooses its creation layout, so its holders must also be the newest.
         let hash = certified.certificate.compute_hash();
         let is_unanimous = contributions.iter().all(|answer| answer.certificate_hash == hash);
         // I3: an imported key may never have been in its creation layout either.
         let is_first_layout =
             record.layout == record.descriptor.creation_layout && !record.descriptor.is_imported();
+        let has_newest_holders =
+            || cluster.get_newest_layout().is_some_and(|newest| !is_misplaced(record, newest));
         let check = match known {
             Some(_) => Ok(None),
-            None if is_unanimous && is_first_layout => record.validate(cluster).map(|()| None),
+            None if is_unanimous && is_first_layout && has_newest_holders() => {
+                record.validate(cluster).map(|()| None)
+            }
             None => certified.prepare_check(cluster, prepare_key).map(Some),
         };
         let (check, values) =

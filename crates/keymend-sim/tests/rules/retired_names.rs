@@ -1,14 +1,16 @@
 //! I4: a named key of a retired layout needs a row, an entry or the operators' approval.
 
-use keymend_crypto::Scheme;
+use keymend_crypto::identity::Signature;
+use keymend_crypto::{Quorum, Scheme, SecretScalar};
 use keymend_protocol::api::{BlockReason, ErrorCode, KeyState, Operation, Response};
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::key::{
-    Certificate, CertifiedRecord, Endorsement, KeyAttributes, KeyEntry, KeyRecord,
+    Certificate, CertifiedRecord, Endorsement, KeyAttributes, KeyEntry, KeyName, KeyRecord,
 };
 use keymend_protocol::message::Message;
+use keymend_protocol::repair::{Contribution, RangeBody, RepairMessage, RepairTarget};
 use keymend_protocol::{KeyId, NodeId};
-use keymend_sim::{Cluster, ClusterOptions};
+use keymend_sim::{Cluster, ClusterOptions, Verdict};
 
 use crate::mixed_backups::{has_converged, restore_disks, take_backups};
 use crate::names::{build_creation, build_read, create_named_key, execute_operation};
@@ -205,4 +207,97 @@ fn restored_key_without_a_row_signs_and_keeps_its_name_until_the_operators_enabl
     assert_eq!(list_unresolved_keys(&mut cluster), [key_id]);
     cluster.set_key_status(key_id, KeyStatus::Enabled);
     assert_name_is_resolved(&mut cluster, key_id);
+}
+
+/// R5: 3 holders of a name in the first layout, which never had its key, answer the range requests of
+/// a replacement with a key of their own. Returns whether the replacement stores that.
+fn offer_invented_key(is_retired: bool, has_valid_signatures: bool) -> bool {
+    let mut cluster = Cluster::with_node_count(5);
+    let old = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
+    let added = [(); 7].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &[]);
+    cluster.run_for(10 * SECOND);
+    if is_retired {
+        cluster.retire_old_layouts();
+        cluster.run_for(10 * SECOND);
+    }
+    let namespace = "default".parse().unwrap();
+    let mut names = (0..).map(|number| format!("customer/{number}").parse::<KeyName>().unwrap());
+    let has_one_old_holder = |name: &KeyName| {
+        let holders = cluster.get_holders(KeyId::new(name.derive_seed(namespace), [0; 24]));
+        holders.iter().filter(|holder| !added.contains(holder)).count() == 1
+    };
+    let name = names.find(has_one_old_holder).unwrap();
+    let creation =
+        Operation::CreateNamedKey { namespace, scheme: Scheme::Ed25519, name: name.clone() };
+    let request = cluster.create_request(creation);
+    let key = cluster.execute_key_request(NodeId(1), request).unwrap();
+    cluster.wait_until_settled(&key);
+    cluster.run_for(5 * SECOND);
+    let victim = *key.record.holders.iter().find(|holder| !added.contains(holder)).unwrap();
+
+    let mut other = Cluster::start(ClusterOptions { seed: 7, ..Default::default() });
+    let foreign = other.create_key(Scheme::Ed25519);
+    other.wait_until_settled(&foreign);
+    let (state, mut record) = (cluster.get_cluster_state(), KeyRecord::clone(&foreign.record));
+    record.descriptor.attributes = Some(KeyAttributes::from_name(name).into());
+    (record.descriptor.creation_layout, record.layout) = (old.get_id(), old.get_id());
+    record.origin = record.descriptor.derive_seed().unwrap();
+    record.key_id = record.descriptor.compute_key_id(state.get_cluster_id(), record.origin);
+    record.holders = old.select_holders(record.origin);
+    let (key_id, digest) = (record.key_id, record.compute_version_id().digest);
+    let index = record.find_index(victim).unwrap();
+    let share = list_shares(&other, foreign.record.get_holder(index), foreign.record.key_id)[0];
+    let helpers = Quorum::ALL.into_iter().find(|set| !set.contains(index)).unwrap();
+    let (corrupt, claim) = (record.get_members(helpers), foreign.certificate.claim);
+    let endorsements = record.holders.map(|holder| Endorsement {
+        incarnation: state.get_current_incarnation(holder).unwrap().1,
+        signature: match has_valid_signatures {
+            true => {
+                cluster.get_incarnation_key(holder).sign_message(&claim.get_signed_message(&digest))
+            }
+            false => Signature([0; 64]),
+        },
+    });
+    let certificate = Certificate { claim, endorsements }.into();
+    let certified = CertifiedRecord { record: record.into(), certificate };
+    let offer_count = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counter = offer_count.clone();
+    cluster.set_frame_hook(move |sender, recipient, frame| {
+        match &mut frame.message {
+            _ if recipient != victim || !corrupt.contains(&sender) => {}
+            Message::Repair(RepairMessage::Count(count)) => *count = Some(1),
+            Message::Repair(RepairMessage::RangeResponse(response)) => {
+                let value = if sender == corrupt[0] { share } else { [0; 32] };
+                let contribution = Contribution {
+                    value: SecretScalar::from_bytes(value),
+                    seed_ids: [0; 2],
+                    certificate_hash: certified.certificate.compute_hash(),
+                    certified: Some(certified.clone()),
+                };
+                let target = RepairTarget { key_id, digest, helpers };
+                response.body = RangeBody::from_items(&[(target, contribution)]);
+                counter.set(counter.get() + 1);
+            }
+            _ => {}
+        }
+        Verdict::Deliver
+    });
+    cluster.replace_node(victim);
+    cluster.run_for(3 * SECOND);
+    cluster.clear_frame_hook();
+    cluster.run_for(60 * SECOND);
+    assert!(offer_count.get() >= 3);
+    assert_eq!(list_shares(&cluster, victim, key.record.key_id).len(), 1);
+    cluster.get_disk(victim).entries.contains_key(&key_id)
+}
+
+#[test]
+fn range_repair_installs_no_unsigned_key_of_an_earlier_layout() {
+    assert_eq!([true, false].map(|is_retired| offer_invented_key(is_retired, false)), [false; 2]);
+}
+
+#[test]
+fn range_repair_installs_no_key_that_only_a_retired_layout_certifies() {
+    assert!(!offer_invented_key(true, true));
 }

@@ -31,11 +31,12 @@ impl RangePass {
             self.plan.add_span(retry);
         }
         let responses = std::mem::take(&mut range.responses);
+        let key_ids = range.attempt.keys.get_key_ids();
         self.checker.take_if(|checker| !checker.is_current(context));
         let checker =
             self.checker.get_or_insert_with(|| Arc::new(RangeChecker::new(context))).clone();
         context.start_job(Priority::Background, move || {
-            RecoveryResult::CheckedRange(range_id, checker.check_range(responses))
+            RecoveryResult::CheckedRange(range_id, checker.check_range(key_ids, responses))
         });
     }
 }
