@@ -34,13 +34,10 @@ pub(crate) fn prepare_part(
         held_keys: Vec::new(),
         missing_keys: Vec::new(),
     };
-    let mut shares = Vec::new();
+    let mut versions = Vec::new();
     for KeyReport { key_id, state, .. } in std::mem::take(&mut page.keys) {
         match (state, context.find_settled(&key_id)) {
-            (KeyState::Recovered, Some(version)) => {
-                body.held_keys.push(version.to_certified().expect("the version is settled"));
-                shares.push(version.share.clone());
-            }
+            (KeyState::Recovered, Some(version)) => versions.push(version.clone()),
             // V2: no client has seen a key without a settled version.
             (KeyState::Recovered | KeyState::Abandoned, None) | (KeyState::Moved, _) => {}
             _ => body.missing_keys.push((key_id, state)),
@@ -48,7 +45,17 @@ pub(crate) fn prepare_part(
     }
     let (identity, entropy) = (context.identity.clone(), context.entropy.clone());
     Ok(move || {
-        let shares: Vec<_> = shares.iter().map(AsRef::as_ref).collect();
+        let mut shares = Vec::new();
+        for version in &versions {
+            // R7: the check of a loaded share can still be deferred.
+            if version.share.finish_check().is_ok() {
+                body.held_keys.push(version.to_certified().expect("the version is settled"));
+                shares.push(version.share.as_ref());
+            } else {
+                body.missing_keys.push((version.record.key_id, KeyState::Pending));
+            }
+        }
+        body.missing_keys.sort_by_key(|(key_id, _)| *key_id);
         let mut rng = entropy.create_generator(Purpose::PossessionProof);
         let part = body.sign_part(&shares, &identity, &mut rng);
         InspectionPage { report_part: Some(Box::new(part)), ..page }

@@ -6,8 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keymend_crypto::verify_share;
+use keymend_crypto::{VerifiedShare, verify_share};
 
+use crate::api::{ErrorCode, RequestError};
 use crate::event::Event;
 use crate::key::{EntryError, HeldVersion, KeyEntry, PackedEntry};
 use crate::schedule::JobResult;
@@ -101,6 +102,15 @@ impl Scrub {
             ScrubResult::CorruptKeys(key_ids) => drop_corrupt_shares(context, key_ids),
         }
     }
+}
+
+/// Runs the deferred check of `share` before a dealing or a proof, which require a valid share.
+///
+/// D1: the first pass finds an invalid one too, and stops the node with the ID of its key.
+pub(crate) fn check_loaded_share(share: &VerifiedShare) -> Result<(), RequestError> {
+    share.finish_check().map_err(|error| {
+        RequestError::new(ErrorCode::Unavailable, format!("a stored share is invalid: {error}"))
+    })
 }
 
 /// Returns `key_count` entries from `start`, and advances it. It is `None` after the last entry.

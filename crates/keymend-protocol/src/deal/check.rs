@@ -53,6 +53,9 @@ impl Preparation {
             .into_iter()
             .try_for_each(CertificateCheck::verify_signatures)
             .map_err(create_version_conflict)?;
+        if let Some(DealtSecret::Share(share)) = &self.secret {
+            crate::scrub::check_loaded_share(share)?;
+        }
         let mut rng = entropy.create_generator(entropy::Purpose::Dealing);
         Ok(self.secret.map(|secret| match secret {
             DealtSecret::Random(curve, index) => {
@@ -195,7 +198,10 @@ impl Lifecycle {
             let entry = context.keys.get_entry(&record.key_id);
             if entry
                 .and_then(|entry| entry.find_committed(&record.compute_version_id().digest))
-                .is_none_or(|held| held.record != *record)
+                // L2: a recipient acts on the stage that the plan claims.
+                .is_none_or(|held| {
+                    held.record != *record || held.get_stage() < certified.certificate.get_stage()
+                })
             {
                 preparation.certificates.push(
                     context
@@ -278,7 +284,7 @@ impl Lifecycle {
                 (Candidate::from_import(version.id), &[][..])
             }
             Purpose::Reshare(resharing) => {
-                check_parent_active(&resharing.parent, &context.cluster)?;
+                check_parent_active(context, reconciler, resharing)?;
                 if reconciler.is_record_unattested(context, &resharing.parent.record) {
                     let problem = format!("only a retired layout has the named key_id {key_id}");
                     return Err(create_version_conflict(problem));

@@ -27,7 +27,7 @@ pub use commitment::{DealingHash, compute_dealing_hash};
 pub(crate) use participant::{Assignment, CombinedShare};
 pub use plan::{Plan, Purpose, Reason, Resharing};
 pub(crate) use release::has_competing_creation;
-pub(crate) use seed::{get_key_range, is_layout_outdated, is_stranded};
+pub(crate) use seed::{get_key_range, has_settled_successor, is_layout_outdated, is_stranded};
 
 use self::participant::Participation;
 use self::seed::SeedIndex;

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use super::Resharing;
 use super::check::create_version_conflict;
 use crate::api::{ErrorCode, RequestError};
 use crate::backlog::is_misplaced;
 use crate::cluster::{ClusterState, Holders, LayoutId, Placement, RetirementTarget};
-use crate::key::{CertifiedRecord, Stage};
+use crate::key::{CertifiedRecord, KeyRecord, Stage};
 use crate::reconcile::Reconciler;
 use crate::{Context, DealingId, KeyId, NodeId, Seed, health};
 
@@ -16,6 +17,7 @@ use crate::{Context, DealingId, KeyId, NodeId, Seed, health};
 /// It must neither settle nor be dealt again, even if a later layout has the same holders, because the
 /// dealers of a creation with its seed may not have asked them. That loses no confirmed key: all 5
 /// holders of such a key have committed it, so an honest one blocks the retirement until it has moved.
+/// Restores can undo that move, so [`has_settled_successor`] makes an exception for dealings.
 pub(crate) fn is_stranded(certified: &CertifiedRecord, cluster: &ClusterState) -> bool {
     let record = &certified.record;
     let has_other_holders = |placement: &Placement| is_misplaced(record, placement);
@@ -38,12 +40,38 @@ pub(crate) fn is_layout_outdated(context: &Context, certified: &CertifiedRecord)
     context.needs_move(&certified.record) || is_stranded(certified, &context.cluster)
 }
 
-/// Refuses to receive shares that are dealt from a stranded `parent`.
+/// K6: returns whether a version of the key above `record` is known to have settled. The key has then
+/// won its seed, so `record` may be dealt even if it is stranded. `highest` must be verified.
+///
+/// I4: retired nodes can certify any record, so a certificate counts only with an active holder set.
+pub(crate) fn has_settled_successor(
+    context: &Context,
+    reconciler: &Reconciler,
+    record: &KeyRecord,
+    highest: Option<&CertifiedRecord>,
+) -> bool {
+    let (key_id, version) = (&record.key_id, record.compute_version_id());
+    let is_settled_successor = |known: &CertifiedRecord| {
+        known.certificate.get_stage() == Stage::Settled
+            && known.record.compute_version_id() > version
+            && !context
+                .cluster
+                .get_active_layouts()
+                .all(|layout| is_misplaced(&known.record, layout))
+    };
+    reconciler.find_row(key_id).is_some_and(|row| row.is_above(version))
+        || reconciler.list_task_records(key_id).chain(highest).any(is_settled_successor)
+}
+
+/// Refuses to receive shares that are dealt from a stranded version without a settled successor.
 pub(super) fn check_parent_active(
-    parent: &CertifiedRecord,
-    cluster: &ClusterState,
+    context: &Context,
+    reconciler: &Reconciler,
+    Resharing { parent, highest, .. }: &Resharing,
 ) -> Result<(), RequestError> {
-    if is_stranded(parent, cluster) {
+    if is_stranded(parent, &context.cluster)
+        && !has_settled_successor(context, reconciler, &parent.record, highest.as_ref())
+    {
         let number = parent.record.layout.number;
         return Err(create_version_conflict(format!(
             "the dealt version is unsettled in retired layout {number}"

@@ -10,7 +10,7 @@ use super::Reconciler;
 use super::task::Task;
 use super::view::View;
 use crate::api::KeyState;
-use crate::deal::{is_layout_outdated, is_stranded};
+use crate::deal::{has_settled_successor, is_layout_outdated, is_stranded};
 use crate::event::{Event, ResharingSource, Stall};
 use crate::key::{CertifiedRecord, KeyEntry, PackedEntry, Stage, VersionId};
 use crate::settle::{SettleMessage, Step};
@@ -284,12 +284,14 @@ impl Reconciler {
         // The highest version that has 3 dealers. A new holder of the key need not be one of them.
         let own_index =
             top.record.find_index(context.id).filter(|_| entry.get_committed().next().is_some());
-        let mut candidates = (task.records.iter().rev())
+        let (mut stranded, others): (Vec<_>, Vec<_>) = (task.records.iter().rev())
             .take_while(|(version, _)| {
                 Some(**version) >= entry.get_floor() || entry.has_versions_below_floor()
             })
-            .filter(|(_, certified)| !is_stranded(certified, &context.cluster));
-        let parent = candidates.find_map(|(version, certified)| {
+            .partition(|(_, certified)| is_stranded(certified, &context.cluster));
+        // K6: after restores, a stranded move can be the only version with 3 shares.
+        stranded.retain(|(_, known)| has_settled_successor(context, self, &known.record, None));
+        let parent = others.into_iter().chain(stranded).find_map(|(version, certified)| {
             let held = entry.find_committed(&version.digest);
             let index = held.map(|held| held.share.get_index()).or(own_index)?;
             let mut dealers = task.list_helpers(*version, certified);

@@ -30,7 +30,7 @@ pub(crate) enum TransferResult {
     /// The waiting time that a client's timestamps prove.
     Timestamps(Requester, RecoverySetId, Option<u64>),
     Dealing(Requester, Result<Box<BackupDealing>, TransferError>),
-    ShareProof(Requester, Box<ShareProof>),
+    ShareProof(Requester, Result<Box<ShareProof>, RequestError>),
 }
 
 impl From<TransferResult> for JobResult {
@@ -170,7 +170,7 @@ impl Transfers {
                 (requester, self.adopt_start(context, set_id, proven_proven_ms))
             }
             TransferResult::ShareProof(requester, proof) => {
-                (requester, Ok(TransferOutput::ShareProof(*proof)))
+                (requester, proof.map(|proof| TransferOutput::ShareProof(*proof)))
             }
             TransferResult::Dealing(requester, dealing) => {
                 let output = dealing.map(|dealing| TransferOutput::Dealing(*dealing));

@@ -12,6 +12,7 @@ use crate::entropy::Purpose;
 use crate::key::{HeldVersion, Stage};
 use crate::reconcile::Reconciler;
 use crate::route::Requester;
+use crate::scrub::check_loaded_share;
 use crate::{Context, KeyId, RecordDigest, Seed};
 
 /// Answers [`super::TransferStep::ListShares`].
@@ -78,9 +79,10 @@ impl Transfers {
             let records = versions.iter().map(|held| &*held.record).collect();
             let shares = Vec::from_iter(versions.iter().map(|held| held.share.as_ref()));
             let mut rng = entropy.create_generator(Purpose::PossessionProof);
-            let proof =
-                ShareStatement { challenge, node_id, records }.prove_shares(&shares, &mut rng);
-            TransferResult::ShareProof(requester, proof.into())
+            let statement = ShareStatement { challenge, node_id, records };
+            let proof = (shares.iter().copied().try_for_each(check_loaded_share))
+                .map(|()| statement.prove_shares(&shares, &mut rng).into());
+            TransferResult::ShareProof(requester, proof)
         })
     }
 }

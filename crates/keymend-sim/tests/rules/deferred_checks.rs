@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use keymend_crypto::{Scheme, SecretScalar, defer_share_check};
-use keymend_protocol::api::{ErrorCode, InspectFilter, Operation};
+use keymend_protocol::api::{ErrorCode, InspectFilter, Operation, Response};
 use keymend_protocol::key::{CertifiedRecord, HeldVersion};
+use keymend_protocol::transfer::TransferStep;
 use keymend_protocol::{KeyId, Limits, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Disk};
 
@@ -113,4 +114,42 @@ fn guard_gets_no_inspection_before_all_shares_are_checked() {
     assert_eq!(inspect_keys(&mut cluster), [Some(ErrorCode::Unavailable); 2]);
     cluster.wait_until("node 1 is complete", |cluster| get_recovery(cluster, NODE_ID).is_complete);
     assert_eq!(inspect_keys(&mut cluster), [None; 2]);
+}
+
+/// The request precedes the check of the share.
+#[test]
+fn use_of_an_invalid_share_fails_and_the_node_stops_as_usual() {
+    let (mut cluster, keys, mut disk) = start_with_keys();
+    let (key_id, digest) = (keys[199].record.key_id, keys[199].record.compute_version_id().digest);
+    replace_secret(&mut disk, key_id, SecretScalar::from_bytes([1; 32]));
+    let proof = TransferStep::ProveShares([0; 16], vec![(key_id, digest)]);
+    for operation in [
+        Operation::RefreshKey(key_id),
+        Operation::InspectKeys {
+            filter: InspectFilter::Report,
+            cursor: key_id.0.to_vec().into(),
+            limit: 1,
+            salt: None,
+        },
+        Operation::Transfer {
+            namespace: keys[199].record.descriptor.namespace,
+            step: proof.into(),
+        },
+    ] {
+        cluster.restore_disk(NODE_ID, &disk);
+        cluster.set_job_time(NODE_ID, SECOND / 10);
+        cluster.run_for(3 * SECOND);
+        let request = cluster.create_request(operation);
+        match cluster.execute_request(NODE_ID, request) {
+            Ok(Response::Inspection(page)) => {
+                let body = page.report_part.unwrap().body;
+                assert!(body.contains(r#""held_keys":[]"#) && body.contains("pending"), "{body}");
+            }
+            Ok(Response::Transfer(output)) => panic!("expected an error, got {output:?}"),
+            // Another attempt of the refresh can have other dealers.
+            Ok(_) => {}
+            Err(error) => assert!(error.code.is_retryable(), "{error}"),
+        }
+        cluster.wait_until("node 1 has stopped", |cluster| !cluster.is_running(NODE_ID));
+    }
 }

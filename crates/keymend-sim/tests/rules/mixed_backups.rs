@@ -795,3 +795,39 @@ fn restored_majorities_omit_a_key_of_a_retired_layout_at_first() {
     cluster.run_for(10 * SECOND);
     assert_eq!(list_key_ids(&mut cluster), Some(vec![key_id]));
 }
+
+/// K6, L2: the only version with 3 shares is unsettled in a retired layout.
+#[test]
+fn key_converges_from_backups_of_an_unsettled_move_in_a_retired_layout() {
+    let (mut cluster, key, key_id, first_holders) = start_with_key(7);
+    let finish_move = |cluster: &mut Cluster| {
+        cluster.wait_until("the key has moved", |cluster| has_converged(cluster, key_id));
+        cluster.wait_until("the old layout has no keys", can_retire);
+        cluster.retire_old_layouts();
+        cluster.run_for(5 * SECOND);
+    };
+    cluster.run_for(SECOND);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(get_step(message), Some(Step::Confirm(_)))
+    });
+    cluster.change_layout(&[], &[first_holders[0]]);
+    let mut holders = cluster.get_holders(key_id);
+    cluster.wait_until("all holders have committed the move", |cluster| {
+        holders
+            .iter()
+            .all(|holder| list_versions(cluster, *holder, key_id).contains(&(2, Committed)))
+    });
+    // The new holder comes first, so that `backups` has only 2 shares of the settled version.
+    holders.sort_by_key(|holder| first_holders.contains(holder));
+    let [restored @ .., _, drained] = holders;
+    let backups = take_backups(&cluster, &restored);
+    cluster.clear_frame_hook();
+    finish_move(&mut cluster);
+    cluster.change_layout(&[], &[drained]);
+    finish_move(&mut cluster);
+    assert!(restored.iter().all(|node_id| cluster.get_holders(key_id).contains(node_id)));
+
+    restore_disks(&mut cluster, &backups);
+    assert!(cluster.run_until(150 * SECOND, |cluster| has_converged(cluster, key_id)));
+    cluster.sign_with_key(restored[0], &key).unwrap();
+}
