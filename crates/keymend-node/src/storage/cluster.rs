@@ -155,8 +155,8 @@ impl ClusterStore {
             [] => file.verify_changes()?,
             base => ClusterState::from_stored_changes(file.cluster_id, base, is_base_verified)?,
         };
-        state.restore_vote_record(&recent)?;
-        recent.retain(|change| !change.is_vote_record());
+        state.restore_local_records(&recent)?;
+        recent.retain(|change| !change.is_local_record());
         // A rotation can have omitted a recent change, so only a parse error matters.
         let refused = state.merge_stored_changes(&recent, is_recent_verified).refused;
         let mut errors = refused.into_iter().map(|(_, error)| error);
@@ -304,6 +304,39 @@ mod tests {
                 assert!(matches!(result, Err(NodeError::InvalidStoredState(_))), "{part:?}");
                 assert_eq!(directory.read_cluster_state(part).unwrap().bytes, bytes);
             }
+        }
+    }
+
+    /// T7, C4
+    #[test]
+    fn receipt_of_a_schedule_survives_appends_and_rewrites() {
+        let (operator, key_id) = (SigningKey::from_seed(&[1; 32]), keymend_protocol::KeyId::MIN);
+        let (_path, directory, file_state) = create_directory(&operator);
+        let (mut store, mut state) =
+            ClusterStore::load_state(&directory, file_state.clone()).unwrap();
+        let mut apply_record = |state: &mut ClusterState, record| {
+            let mut signed = state.create_proposal(&state.propose_records(vec![record]), 1000);
+            signed.add_approval(&operator);
+            signed.add_submission(&operator, 0);
+            store.queue_changes(&state.merge_changes(&[signed]).accepted);
+        };
+        let status =
+            keymend_protocol::cluster::KeyStatus::PendingDestruction { not_before_ms: 1100 };
+        let schedule = state.propose_key_status(key_id, status);
+        apply_record(&mut state, schedule);
+        assert!(!state.can_store_schedule_receipts());
+        apply_record(&mut state, Record::ClusterVersion(keymend_protocol::VERSION.clone()));
+        assert!(state.can_store_schedule_receipts());
+        store.queue_changes(&[state
+            .record_schedule_receipt(&key_id, 5000)
+            .unwrap()
+            .encode_record()]);
+        store.write_state(&directory).unwrap();
+        // The first start moves the appended receipt into the base.
+        for _ in 0..2 {
+            let (_, state) = ClusterStore::load_state(&directory, file_state.clone()).unwrap();
+            let has_counted = |unix_ms| state.has_counted_waiting_period(&key_id, unix_ms);
+            assert_eq!([5099, 5100].map(has_counted), [false, true]);
         }
     }
 

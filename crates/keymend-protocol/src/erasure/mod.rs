@@ -1,9 +1,11 @@
 //! T7: a holder erases a destroyed key only by replacing its entry with an erasure certificate.
 //!
-//! Each holder votes once [`Context::can_erase_key`] holds, and 3 votes are a certificate. A holder
-//! that lacks it asks the others. `journal/erasure-certificates.md` has the argument.
+//! Each holder votes once it has counted the waiting period itself, and [`Context::can_erase_key`]
+//! holds. Three votes are a certificate. A holder that lacks it asks the others.
+//! `journal/erasure-certificates.md` has the argument.
 
 mod keyring;
+mod signers;
 mod verify;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::keyring::ErasedKeys;
 use crate::api::{WaitList, WaitReason};
+use crate::cluster::ScheduleReceipt;
 use crate::key::{Destruction, Endorsement, ErasureCertificate};
 use crate::reconcile::Reconciler;
 use crate::schedule::JobResult;
@@ -75,6 +78,8 @@ pub(crate) struct Erasures {
     scan_cursor: Option<KeyId>,
     /// Whether a scan has begun since the cluster state last changed.
     is_scan_current: bool,
+    /// C4: these are stored once the cluster version allows it.
+    unstored_receipts: Vec<ScheduleReceipt>,
     /// The value of [`Self::count_waits`] at the latest tick.
     waits: (usize, BTreeSet<NodeId>),
 }
@@ -106,6 +111,9 @@ impl Erasures {
 
     pub(crate) fn handle_tick(&mut self, context: &mut Context, reconciler: &Reconciler) {
         self.scan_key_statuses(context);
+        if !self.unstored_receipts.is_empty() && context.cluster.can_store_schedule_receipts() {
+            context.store_schedule_receipts(std::mem::take(&mut self.unstored_receipts));
+        }
         let last = self.last_examined_key.unwrap_or(KeyId::MIN);
         let keys = self.open.range((Excluded(last), Unbounded)).chain(self.open.range(..=last));
         let key_ids: Vec<_> = keys.map(|(key_id, _)| *key_id).take(KEYS_PER_TICK).collect();
@@ -114,15 +122,21 @@ impl Erasures {
         self.waits = self.count_waits();
     }
 
-    fn scan_key_statuses(&mut self, context: &Context) {
+    fn scan_key_statuses(&mut self, context: &mut Context) {
         if self.scan_cursor.is_none() && !std::mem::replace(&mut self.is_scan_current, true) {
             self.scan_cursor = Some(KeyId::MIN);
         }
         let Some(start) = self.scan_cursor else { return };
         let mut key_ids =
             context.cluster.get_key_statuses().range(start..).map(|(key_id, _)| *key_id);
-        key_ids.by_ref().take(KEYS_PER_TICK).for_each(|key_id| self.open_erasure(context, key_id));
+        let slice = Vec::from_iter(key_ids.by_ref().take(KEYS_PER_TICK));
         self.scan_cursor = key_ids.next();
+        drop(key_ids);
+        for key_id in slice {
+            let receipt = context.cluster.record_schedule_receipt(&key_id, context.time.unix_ms);
+            self.unstored_receipts.extend(receipt);
+            self.open_erasure(context, key_id);
+        }
     }
 
     fn advance_erasures(
@@ -138,9 +152,12 @@ impl Erasures {
             }
             let Some(open) = self.open.get_mut(&key_id) else { continue };
             let is_final = context.can_erase_key(&key_id);
+            let is_counting =
+                !context.is_key_erased(&key_id) && !context.has_counted_waiting_period(&key_id);
             if context.is_key_destroyed(&key_id) {
-                let blockers = context.list_erasure_blockers(&key_id);
+                let mut blockers = context.list_erasure_blockers(&key_id);
                 peers.extend(&blockers);
+                blockers.extend(is_counting.then_some(context.id));
                 open.blockers = has_entry(context, &key_id).then_some(blockers);
             }
             if context.is_key_erased(&key_id) {
@@ -150,7 +167,7 @@ impl Erasures {
                 if (is_final || can_store) && !context.keys.is_writing(&key_id) {
                     context.rewrite_key(key_id);
                 }
-            } else if is_final && !std::mem::replace(&mut open.has_voted, true) {
+            } else if is_final && !is_counting && !std::mem::replace(&mut open.has_voted, true) {
                 destructions.push(open.destruction);
                 open.request_interval = MIN_REQUEST_INTERVAL;
                 open.next_request_at = context.get_now() + open.request_interval;
@@ -188,6 +205,7 @@ impl Erasures {
                 certificates.truncate(MAX_MESSAGE_KEYS);
                 certificates.retain(|certificate| {
                     self.find_uncertified(context, &certificate.destruction).is_some()
+                        || may_inherit_certificate(context, &certificate.destruction)
                 });
                 verify::verify_certificates(context, sender, certificates);
             }
@@ -242,9 +260,19 @@ impl Erasures {
         };
         let mut key_ids = Vec::new();
         for certificate in certificates {
-            if self.find_uncertified(context, &certificate.destruction).is_some() {
-                key_ids.push(certificate.destruction.key_id);
+            let destruction @ Destruction { key_id, .. } = certificate.destruction;
+            if self.find_uncertified(context, &destruction).is_some() {
+                if signers::is_certificate_trusted(context, reconciler, &certificate) {
+                    key_ids.push(key_id);
+                    context.insert_erasure_certificate(certificate);
+                }
+            } else if may_inherit_certificate(context, &destruction)
+                && reconciler.is_unrecoverable(&key_id)
+                && !reconciler.may_have_damage
+                && signers::has_known_signers(context, reconciler, &certificate)
+            {
                 context.insert_erasure_certificate(certificate);
+                context.rewrite_key(key_id);
             }
         }
         self.advance_erasures(context, reconciler, key_ids);
@@ -298,6 +326,16 @@ impl OpenErasure {
             }))
         })
     }
+}
+
+/// K4: returns whether `destruction` was cancelled, and this node has nothing of its key. If the key is
+/// unrecoverable, the certificate then shows that it was erased before the cancellation arrived.
+fn may_inherit_certificate(context: &Context, destruction: &Destruction) -> bool {
+    let key_id = &destruction.key_id;
+    context.cluster.find_destruction_sequence(key_id).is_some()
+        && !destruction.is_winner(&context.cluster)
+        && !has_entry(context, key_id)
+        && context.keys.erased.find_latest(key_id).is_none()
 }
 
 /// Returns whether the store has more of `key_id` than a certificate.

@@ -34,6 +34,11 @@ impl Context {
             && self.list_erasure_blockers(key_id).is_empty()
     }
 
+    /// Returns whether this node has known of the schedule of `key_id` for its whole period.
+    pub(crate) fn has_counted_waiting_period(&self, key_id: &KeyId) -> bool {
+        self.cluster.has_counted_waiting_period(key_id, self.time.unix_ms)
+    }
+
     /// Returns the peers that have yet to confirm the destruction of `key_id`: its holders in all
     /// active layouts, and the members of each cell of this node in which a majority has not.
     pub(crate) fn list_erasure_blockers(&self, key_id: &KeyId) -> BTreeSet<NodeId> {

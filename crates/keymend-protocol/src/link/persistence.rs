@@ -1,7 +1,7 @@
 //! What each write of the cluster state contains, so that its cost does not grow with the state.
 
 use crate::Context;
-use crate::cluster::{SignedChange, VoteRecord};
+use crate::cluster::{ScheduleReceipt, SignedChange, VoteRecord};
 
 impl Context {
     /// Adds the `accepted` changes and entries to the next write.
@@ -14,6 +14,14 @@ impl Context {
         self.gossip
             .unwritten_changes
             .extend(copies.filter(|copy| copy.approvals.is_empty()).cloned());
+    }
+
+    /// T7: stores the `receipts` of schedules, which the cluster state already has.
+    pub(crate) fn store_schedule_receipts(&mut self, receipts: Vec<ScheduleReceipt>) {
+        self.gossip
+            .unwritten_changes
+            .extend(receipts.into_iter().map(ScheduleReceipt::encode_record));
+        super::gossip::persist_cluster_state(self);
     }
 
     /// Returns the changes, entries and votes that no earlier write has.

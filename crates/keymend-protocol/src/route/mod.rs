@@ -328,6 +328,12 @@ impl Context {
                 format!("remaining_ms elapsed before node_id {} had the signature", self.id);
             result = Err(RequestError::new(ErrorCode::Unavailable, message));
         }
+        // T7: a request with a name or a request ID shows its key ID only here.
+        if let Ok(Response::Key(key)) = &result
+            && let Err(error) = self.check_key_status(&Operation::GetKey(key.record.key_id))
+        {
+            result = Err(error);
+        }
         match requester.origin {
             Origin::Client(handle) => self.actions.push_back(Action::Respond { handle, result }),
             Origin::Peer { node_id, route_id } => {

@@ -74,6 +74,22 @@ impl Cluster {
         self.set_key_status(key_id, KeyStatus::PendingDestruction { not_before_ms });
     }
 
+    /// Returns an approved schedule for `key_id` that expires in 5 s, when its `waiting_period` begins.
+    pub fn propose_schedule(
+        &self,
+        key_id: KeyId,
+        waiting_period: std::time::Duration,
+    ) -> SignedChange {
+        let (state, expires_at_ms) = (&self.operators.state, self.get_unix_ms() + 5000);
+        let not_before_ms = expires_at_ms + waiting_period.as_millis() as u64;
+        let record =
+            state.propose_key_status(key_id, KeyStatus::PendingDestruction { not_before_ms });
+        let mut signed = state.create_proposal(&state.propose_records(vec![record]), expires_at_ms);
+        self.operators.keys[..APPROVAL_COUNT].iter().for_each(|key| signed.add_approval(key));
+        signed.add_submission(&self.operators.keys[0], self.get_unix_ms());
+        signed
+    }
+
     /// Returns an approved destruction of `key_id`, which completes its present schedule.
     pub fn propose_destruction(&self, key_id: KeyId) -> SignedChange {
         let record = self.operators.state.propose_key_status(key_id, KeyStatus::Destroyed);

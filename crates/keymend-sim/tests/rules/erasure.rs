@@ -395,3 +395,158 @@ fn node_from_before_many_destructions_causes_no_lasting_traffic() {
         "{byte_count} bytes, {idle_byte_count} when idle"
     );
 }
+
+const WAITING_PERIOD: std::time::Duration = std::time::Duration::from_secs(200);
+
+fn count_shares(cluster: &Cluster, key_id: KeyId) -> usize {
+    let holders = cluster.get_holders(key_id).into_iter();
+    holders.map(|holder| list_shares(cluster, holder, key_id).len()).sum()
+}
+
+/// The nodes receive the schedule together with the destruction, after the end of its period. They take
+/// an expired change only with a certified entry.
+fn destroy_after_late_schedule(cluster: &mut Cluster, key_id: KeyId) {
+    let schedule = cluster.propose_schedule(key_id, WAITING_PERIOD);
+    cluster.run_for(2 * WAITING_PERIOD);
+    assert!(cluster.publish_proposal(&schedule));
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+}
+
+#[test]
+fn holders_count_the_period_of_a_late_schedule_across_restarts() {
+    let (mut cluster, _, key_id, holders) = start_with_log();
+    destroy_after_late_schedule(&mut cluster, key_id);
+    cluster.run_for(WAITING_PERIOD / 2);
+    for holder in holders {
+        cluster.cut_power(holder);
+        cluster.restart_node(holder);
+    }
+    cluster.run_for(WAITING_PERIOD / 2 - SECOND);
+    assert_eq!(count_shares(&cluster, key_id), 5);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(count_shares(&cluster, key_id), 0);
+}
+
+#[test]
+fn cancellation_within_the_period_of_a_late_schedule_keeps_the_key() {
+    let (mut cluster, key, key_id, holders) = start_with_log();
+    destroy_after_late_schedule(&mut cluster, key_id);
+    cluster.run_for(WAITING_PERIOD - 10 * SECOND);
+    cluster.set_key_status(key_id, KeyStatus::Enabled);
+    cluster.run_for(WAITING_PERIOD);
+    cluster.sign_with_key(holders[0], &key).unwrap();
+}
+
+/// A replacement counts from its own receipt of the schedule, and a certificate needs 3 votes.
+#[test]
+fn only_three_replacements_within_the_period_delay_an_erasure() {
+    for (replaced_count, expected_count) in [(0, 0), (2, 0), (3, 5)] {
+        let (mut cluster, _, key_id, holders) = start_with_key(5);
+        let schedule = cluster.propose_schedule(key_id, WAITING_PERIOD);
+        assert!(cluster.publish_proposal(&schedule));
+        cluster.run_for(WAITING_PERIOD / 2);
+        for holder in &holders[..replaced_count] {
+            cluster.replace_node(*holder);
+            cluster.wait_until_ready();
+        }
+        cluster.set_key_status(key_id, KeyStatus::Destroyed);
+        cluster.run_for(WAITING_PERIOD / 2 + 15 * SECOND);
+        assert_eq!(count_shares(&cluster, key_id), expected_count, "{replaced_count} replacements");
+        cluster.run_for(WAITING_PERIOD / 2 + 15 * SECOND);
+        assert_eq!(count_shares(&cluster, key_id), 0, "{replaced_count} replacements");
+    }
+}
+
+/// The first layout never had the key. Three of its nodes certify the erasure, while a holder that
+/// is cut off has a cancellation, and the 3 recipients are replaced in turn.
+#[test]
+fn nodes_that_never_held_a_key_certify_no_erasure() {
+    for is_retired in [true, false] {
+        let mut cluster = Cluster::with_node_count(5);
+        let layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_id();
+        let (added, drained) = ([(); 5].map(|()| cluster.add_node()), [1, 2, 3, 4, 5].map(NodeId));
+        cluster.change_layout(&added, &drained);
+        cluster.run_for(10 * SECOND);
+        if is_retired {
+            cluster.retire_old_layouts();
+            cluster.run_for(5 * SECOND);
+        }
+        let request = cluster.create_key_request(Scheme::Ed25519);
+        let key = cluster.execute_key_request(added[0], request).unwrap();
+        cluster.wait_until_settled(&key);
+        let (key_id, [informed, recipients @ .., corrupt]) =
+            (key.record.key_id, key.record.holders);
+        destroy_beside_cancellation(&mut cluster, key_id);
+        let signers = [1, 2, 3].map(NodeId);
+        let certificate = Arc::new(ErasureCertificate {
+            layout,
+            ..create_certificate(&cluster, key_id, signers)
+        });
+        let send_certificates = |cluster: &mut Cluster| {
+            for _ in 0..200 {
+                for recipient in recipients {
+                    let message = ErasureMessage::Certificates(vec![certificate.clone()]);
+                    cluster.inject_message(corrupt, recipient, message);
+                }
+                cluster.run_for(SECOND / 10);
+            }
+            assert_eq!(recipients.map(|holder| count_held_keys(cluster, holder)), [1; 3]);
+        };
+        send_certificates(&mut cluster);
+        let destroyed = cluster.get_node(corrupt).get_cluster_state().clone();
+        assert!(certificate.destruction.is_winner(&destroyed));
+        for holder in recipients {
+            cluster.replace_node(holder);
+            cluster.partition_nodes(&[informed]);
+            send_certificates(&mut cluster);
+        }
+        cluster.heal_partitions();
+        cluster.run_for(60 * SECOND);
+        cluster.sign_with_key(recipients[0], &key).unwrap();
+    }
+}
+
+/// The signers are neither the holders of the newest layout nor those of the restored share.
+#[test]
+fn certificate_of_an_intermediate_layout_ends_a_restored_share() {
+    let (mut cluster, key, key_id, [restored, ..]) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    let backups = take_backups(&cluster, &[restored]);
+    let swap_holders = |cluster: &mut Cluster| {
+        let mut drained = cluster.get_holders(key_id).to_vec();
+        drained.retain(|holder| *holder != restored);
+        let added = [(); 5].map(|()| cluster.add_node());
+        cluster.change_layout(&added, &drained);
+        cluster.wait_until("the old layout has no keys", can_retire);
+        cluster.retire_old_layouts();
+        cluster.run_for(5 * SECOND);
+    };
+    swap_holders(&mut cluster);
+    destroy_key(&mut cluster, key_id);
+    wait_for_erasure(&mut cluster, key_id);
+    swap_holders(&mut cluster);
+    restore_disks(&mut cluster, &backups);
+    wait_for_erasure(&mut cluster, key_id);
+    cluster.wait_until("the restored share is erased", |cluster| {
+        list_shares(cluster, restored, key_id).is_empty()
+    });
+}
+
+/// A dead holder delays the erasure.
+#[test]
+fn name_of_a_destroyed_key_is_refused_before_the_erasure() {
+    let mut cluster = Cluster::with_node_count(7);
+    let key = create_named_key(&mut cluster);
+    cluster.wait_until_settled(&key);
+    cluster.crash_node(key.record.holders[0]);
+    destroy_key(&mut cluster, key.record.key_id);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(count_shares(&cluster, key.record.key_id), 5);
+    for node_id in cluster.list_running_nodes() {
+        for operation in [build_read(), crate::names::build_creation(Scheme::Ed25519)] {
+            let request = cluster.create_request(operation);
+            let code = get_error_code(cluster.execute_request(node_id, request));
+            assert_eq!(code, Some(ErrorCode::KeyDisabled), "node_id {node_id}");
+        }
+    }
+}

@@ -17,6 +17,7 @@ mod publication;
 mod record;
 mod restriction;
 mod retirement;
+mod schedule;
 mod shared_map;
 mod state;
 mod subject;
@@ -49,6 +50,7 @@ pub use record::{
     ClientRecord, Grant, Incarnation, KeyStatus, KeyStatusRecord, MoveRate, NodeRecord,
     OperatorName, Permission, Record, RetirementTarget, StateConfirmation,
 };
+pub use schedule::ScheduleReceipt;
 pub use shared_map::SharedMap;
 pub use state::{ClusterState, MergeOutcome};
 pub use text::ChangeText;

@@ -43,6 +43,8 @@ pub struct ClusterState {
     pub(super) changes: SharedMap<ChangeDigest, SignedChange>,
     pub(super) log: Log,
     pub(super) vote_record: Option<VoteRecord>,
+    /// T7: when this node first saw the schedules of each change.
+    pub(super) schedule_receipts: SharedMap<ChangeDigest, u64>,
     pub(super) chain: OperatorChain,
     /// Of the valid changes and the unresolved omitted ones.
     min_versions: MinVersions,
@@ -85,7 +87,7 @@ impl ClusterState {
         are_verified: bool,
     ) -> Result<Self, ChangeError> {
         let (mut state, refused) = Self::merge_with_genesis(cluster_id, changes, are_verified)?;
-        state.restore_vote_record(changes)?;
+        state.restore_local_records(changes)?;
         for (signed, error) in refused {
             let digest = signed.compute_digest();
             // C1: only a change that this release has applied can be an omitted one.
@@ -185,7 +187,7 @@ impl ClusterState {
             BTreeMap::from_iter(state.merge_stored_changes(changes, are_verified).refused);
         // The peers supply a refused entry again, if it is certified.
         let changes =
-            changes.iter().filter(|signed| !signed.is_entry() && !signed.is_vote_record());
+            changes.iter().filter(|signed| !signed.is_entry() && !signed.is_local_record());
         let refused = changes.filter_map(|signed| {
             errors.remove(&signed.compute_digest()).map(|error| (signed, error))
         });
@@ -206,6 +208,7 @@ impl ClusterState {
             uncommitted_peer_changes: BTreeSet::new(),
             log: Log::default(),
             vote_record: None,
+            schedule_receipts: SharedMap::default(),
         };
         for digest in &state.chain.digests {
             state.changes.insert_value(*digest, get_change(digest).clone());
@@ -243,10 +246,11 @@ impl ClusterState {
             && !(may_rebuild && self.changes.len() > MAX_QUICK_REBUILD_COUNT)
     }
 
-    /// Exchanges everything but the vote record and the uncommitted changes of peers with `other`.
+    /// Exchanges everything but the local records and the uncommitted changes of peers with `other`.
     pub fn swap_changes(&mut self, other: &mut Self) {
         std::mem::swap(self, other);
         std::mem::swap(&mut self.vote_record, &mut other.vote_record);
+        std::mem::swap(&mut self.schedule_receipts, &mut other.schedule_receipts);
         std::mem::swap(&mut self.uncommitted_peer_changes, &mut other.uncommitted_peer_changes);
     }
 
@@ -495,11 +499,12 @@ impl ClusterState {
         self.records.lifted_layouts.values()
     }
 
-    /// Returns what a node stores: the valid changes, the omitted ones, the log and its own votes.
+    /// Returns what a node stores: the valid changes, the omitted ones, the log and its own records.
     pub fn list_stored_changes(&self) -> Vec<SignedChange> {
         let changes = self.changes.values().chain(self.omitted.values());
         let vote_record = self.vote_record.as_ref().map(VoteRecord::encode_record);
-        changes.chain(self.log.list_entries()).cloned().chain(vote_record).collect()
+        let local_records = self.encode_schedule_receipts().chain(vote_record);
+        changes.chain(self.log.list_entries()).cloned().chain(local_records).collect()
     }
 
     /// Returns the current operators.
@@ -679,9 +684,8 @@ impl ClusterState {
             .filter(|_| {
                 !self.records.key_statuses.list_omitted(key_id).iter().any(may_cancel_destruction)
             })
-            .and_then(|record| record.sequence.checked_sub(1))
-            .and_then(|sequence| self.records.waiting_periods.get(&(*key_id, sequence)))
-            .is_some_and(|not_before_ms| unix_ms >= *not_before_ms)
+            .and_then(|_| self.find_schedule(key_id))
+            .is_some_and(|schedule| unix_ms >= schedule.not_before_ms)
     }
 }
 

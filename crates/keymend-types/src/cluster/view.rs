@@ -11,6 +11,7 @@ use keymend_crypto::identity::PublicKey;
 use super::freeze::FreezeTable;
 use super::policy::PolicyTable;
 use super::restriction::RestrictionTable;
+use super::schedule::Schedule;
 use super::shared_map::{MutableMap, SharedMap};
 use super::subject::SubjectMap;
 use super::{
@@ -48,8 +49,10 @@ pub(super) struct RecordView {
     /// The records that have grants. A revocation has no expiry (C2), so these keep it.
     pub(super) unrevoked_clients: SubjectMap<PublicKey, ClientRecord>,
     pub(super) key_statuses: SubjectMap<KeyId, KeyStatusRecord>,
-    /// The latest `not_before_ms` that was scheduled under each key and sequence number.
-    pub(super) waiting_periods: SharedMap<(KeyId, u64), u64>,
+    /// The schedule with the latest `not_before_ms` under each key and sequence number.
+    pub(super) schedules: SharedMap<(KeyId, u64), Schedule>,
+    /// The highest sequence number of each key's destructions, the cancelled ones included.
+    pub(super) destructions: SharedMap<KeyId, u64>,
     pub(super) restrictions: RestrictionTable,
     pub(super) policies: PolicyTable,
     pub(super) freezes: FreezeTable,
@@ -91,6 +94,10 @@ impl RecordView {
         let mut retired_layouts = BTreeSet::new();
         let adopted = list_adopted_changes(&records);
         let original_digest = adopted.last().copied().unwrap_or(digest);
+        let adopted_expiry_ms = records.iter().rev().find_map(|record| match record {
+            Record::AdoptedHeader(header) => Some(header.expires_at_ms),
+            _ => None,
+        });
         for record in records {
             if !is_omitted {
                 self.restrictions.insert_record([digest, original_digest], &record);
@@ -108,7 +115,9 @@ impl RecordView {
                     }
                     self.clients.insert_record(client.public_key, client, is_omitted);
                 }
-                Record::KeyStatus(record) => self.apply_key_status(record, is_omitted),
+                Record::KeyStatus(record) => {
+                    self.apply_key_status(record, (original_digest, adopted_expiry_ms), is_omitted)
+                }
                 Record::RecoverySet(set) => self.recovery_set.insert_record((), set, is_omitted),
                 Record::CarriedRestriction(record) => {
                     self.carried.insert_record(record, is_omitted)
@@ -165,13 +174,22 @@ impl RecordView {
         Ok(())
     }
 
-    fn apply_key_status(&mut self, record: KeyStatusRecord, is_omitted: bool) {
-        if !is_omitted && let KeyStatus::PendingDestruction { not_before_ms } = record.status {
-            keep_greater(
-                &mut self.waiting_periods,
-                (record.key_id, record.sequence),
-                not_before_ms,
-            );
+    fn apply_key_status(
+        &mut self,
+        record: KeyStatusRecord,
+        (change, adopted_expiry_ms): (ChangeDigest, Option<u64>),
+        is_omitted: bool,
+    ) {
+        match record.status {
+            _ if is_omitted => {}
+            KeyStatus::PendingDestruction { not_before_ms } => {
+                let schedule = Schedule { not_before_ms, change, adopted_expiry_ms };
+                keep_greater(&mut self.schedules, (record.key_id, record.sequence), schedule);
+            }
+            KeyStatus::Destroyed => {
+                keep_greater(&mut self.destructions, record.key_id, record.sequence)
+            }
+            KeyStatus::Enabled | KeyStatus::Disabled => {}
         }
         self.key_statuses.insert_record(record.key_id, record, is_omitted);
     }

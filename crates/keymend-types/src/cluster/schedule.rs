@@ -1,0 +1,120 @@
+//! T7: the schedules of destructions, and since when a node has known of each.
+//!
+//! A schedule's period is the time from its expiry as a proposal to its `not_before_ms`. It can reach a
+//! node at any later time, so the node counts that period again from its own receipt.
+
+use serde::{Deserialize, Serialize};
+
+use super::shared_map::MutableMap;
+use super::{ChangeError, ClusterState, KeyStatus, SignedChange};
+use crate::encoding::decode_json_strictly;
+use crate::{ChangeDigest, KeyId};
+
+const RECORD_PREFIX: &str = r#"{"schedule_receipt":"#;
+/// C4: the first release that reads a [`ScheduleReceipt`].
+const RECEIPT_VERSION: &str = "0.2.0-alpha.5";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Schedule {
+    pub(super) not_before_ms: u64,
+    /// The change that first had the schedule, even if a later one has adopted it.
+    pub(super) change: ChangeDigest,
+    /// The expiry of that change, if it is adopted.
+    pub(super) adopted_expiry_ms: Option<u64>,
+}
+
+/// When a node first saw the schedules of a change. It is stored with the cluster state, and never sent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ScheduleReceipt {
+    change: ChangeDigest,
+    unix_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RecordBody {
+    schedule_receipt: ScheduleReceipt,
+}
+
+impl ScheduleReceipt {
+    /// Encodes this receipt as an element of [`ClusterState::list_stored_changes`].
+    pub fn encode_record(self) -> SignedChange {
+        let body = serde_json::to_string(&RecordBody { schedule_receipt: self });
+        SignedChange::from_body(body.expect("a receipt has no map").into())
+    }
+}
+
+impl SignedChange {
+    /// Returns whether this element of [`ClusterState::list_stored_changes`] is the node's own record.
+    pub fn is_local_record(&self) -> bool {
+        self.is_vote_record() || self.body.starts_with(RECORD_PREFIX)
+    }
+}
+
+impl ClusterState {
+    /// Returns the highest sequence number of a destruction of `key_id`, even if a cancellation outranks it.
+    pub fn find_destruction_sequence(&self, key_id: &KeyId) -> Option<u64> {
+        self.records.destructions.get(key_id).copied()
+    }
+
+    /// Notes that this node has the present schedule of `key_id` at `unix_ms`. Returns the receipt if it is new.
+    pub fn record_schedule_receipt(
+        &mut self,
+        key_id: &KeyId,
+        unix_ms: u64,
+    ) -> Option<ScheduleReceipt> {
+        let schedule = self.find_schedule(key_id)?;
+        let change = schedule.change;
+        if self.schedule_receipts.contains_key(&change) || self.get_period_ms(schedule) == 0 {
+            return None;
+        }
+        self.schedule_receipts.insert_value(change, unix_ms);
+        Some(ScheduleReceipt { change, unix_ms })
+    }
+
+    /// Returns whether this node has known of the present schedule of `key_id` for its whole period.
+    pub fn has_counted_waiting_period(&self, key_id: &KeyId, unix_ms: u64) -> bool {
+        self.find_schedule(key_id).is_some_and(|schedule| {
+            let received_at_ms = self.schedule_receipts.get(&schedule.change).unwrap_or(&u64::MAX);
+            unix_ms.saturating_sub(*received_at_ms) >= self.get_period_ms(schedule)
+        })
+    }
+
+    /// C4: returns whether every release that may run in this cluster reads a stored receipt.
+    pub fn can_store_schedule_receipts(&self) -> bool {
+        self.get_cluster_version() >= RECEIPT_VERSION.parse().expect("the constant is a version")
+    }
+
+    /// Takes the votes and the receipts among `changes`, which are from the node's own disk.
+    pub fn restore_local_records(&mut self, changes: &[SignedChange]) -> Result<(), ChangeError> {
+        for signed in changes.iter().filter(|signed| signed.body.starts_with(RECORD_PREFIX)) {
+            let body: RecordBody = decode_json_strictly(signed.body.as_bytes())?;
+            let ScheduleReceipt { change, unix_ms } = body.schedule_receipt;
+            self.schedule_receipts.insert_value(change, unix_ms);
+        }
+        self.restore_vote_record(changes)
+    }
+
+    pub(super) fn encode_schedule_receipts(&self) -> impl Iterator<Item = SignedChange> {
+        (self.schedule_receipts.iter())
+            .map(|(&change, &unix_ms)| ScheduleReceipt { change, unix_ms }.encode_record())
+    }
+
+    /// Returns the schedule that is the status of `key_id`, or that its destruction completes.
+    pub(super) fn find_schedule(&self, key_id: &KeyId) -> Option<&Schedule> {
+        let record = self.records.key_statuses.values.get(key_id)?;
+        let sequence = match record.status {
+            KeyStatus::PendingDestruction { .. } => record.sequence,
+            KeyStatus::Destroyed => record.sequence.checked_sub(1)?,
+            KeyStatus::Enabled | KeyStatus::Disabled => return None,
+        };
+        self.records.schedules.get(&(*key_id, sequence))
+    }
+
+    /// A change of release 0.1.0 has no expiry, so its period is unknown, and counts as 0.
+    fn get_period_ms(&self, schedule: &Schedule) -> u64 {
+        let find_expiry =
+            || Some(self.changes.get(&schedule.change)?.parse_header().ok()??.expires_at_ms);
+        let expires_at_ms = schedule.adopted_expiry_ms.or_else(find_expiry);
+        schedule.not_before_ms.saturating_sub(expires_at_ms.unwrap_or(u64::MAX))
+    }
+}
