@@ -1,7 +1,7 @@
 //! D2: detects that a file was removed, replaced or modified by another process.
 
 #[cfg(target_os = "linux")]
-mod writer_watch;
+pub(crate) mod writer_watch;
 
 use std::fs::{self, File, Metadata};
 use std::io;

@@ -29,8 +29,8 @@ use keymend_protocol::link::MergeStep;
 use keymend_protocol::link::PendingVote;
 use keymend_protocol::message::Frame;
 use keymend_protocol::{
-    AUDIT_WAIT_TIMEOUT, Action, AuditEvent, ClientVerifier, Completion, Job, LinkId, LinkInfo,
-    Node, NodeId, Priority, StateDigest, WriteId,
+    Action, AuditEvent, ClientVerifier, Completion, Job, LinkId, LinkInfo, Node, NodeId, Priority,
+    StateDigest, WriteId,
 };
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
@@ -167,9 +167,9 @@ impl Driver {
     fn run_turn(&mut self, events: &mut Vec<Event>) -> (Instant, Instant) {
         let start = self.update_time();
         self.pacer.record_turn(start);
+        let is_audit_stalled = self.services.audit.update_stall(start);
         let is_audit_available = self.services.audit.is_available();
         self.node.set_audit_available(is_audit_available);
-        let is_audit_stalled = self.services.audit.is_stalled();
         self.node.set_audit_stalled(is_audit_stalled);
         self.services.metrics.is_audit_stalled.store(is_audit_stalled, Relaxed);
         self.services.metrics.audit_available.set(is_audit_available.into());
@@ -297,7 +297,7 @@ impl Driver {
     fn execute_releases(&mut self, now: Instant) {
         self.node.handle_audit_durable(self.services.audit.poll_progress());
         self.execute_actions();
-        self.services.audit.submit_events(now, AUDIT_WAIT_TIMEOUT);
+        self.services.audit.submit_events(now, false);
     }
 
     fn execute_action(&mut self, action: Action) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crate::StoreError;
@@ -140,9 +141,39 @@ impl AuditFile {
     /// Gives the plain form, if there is one, a name that is no part of the log.
     pub(super) fn set_aside(&self, time_ms: u64) -> Result<(), StoreError> {
         let path = &self.plain_path;
-        match fs::rename(path, path.with_added_extension(format!("changed-{time_ms}"))) {
+        match fs::rename(path, self.get_changed_path(time_ms)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => result.add_context("rename", path),
+        }
+    }
+
+    /// Like [`Self::set_aside`], but a file that can have a hard link also keeps its name.
+    pub(super) fn preserve_content(&self, time_ms: u64) -> io::Result<()> {
+        fs::hard_link(&self.plain_path, self.get_changed_path(time_ms))
+            .or_else(|_| self.set_aside(time_ms).map_err(io::Error::other))
+    }
+
+    fn get_changed_path(&self, time_ms: u64) -> PathBuf {
+        self.plain_path.with_added_extension(format!("changed-{time_ms}"))
+    }
+
+    /// Makes the plain form durable, also if an earlier sync has failed and left its pages clean.
+    pub(super) fn repeat_writes(&self) -> Result<(), StoreError> {
+        let path = &self.plain_path;
+        let result = File::options().read(true).write(true).open(path).and_then(|mut file| {
+            let mut content = Vec::new();
+            file.read_to_end(&mut content)?;
+            file.write_all_at(&content, 0)?;
+            file.sync_data()
+        });
+        match result {
+            // An operator can move a closed file at any time, and the log never makes one read-only.
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) =>
+            {
+                Ok(())
+            }
+            result => result.add_context("rewrite", path),
         }
     }
 

@@ -39,7 +39,7 @@ pub struct AuditLog {
     has_unsigned_lines: bool,
     last_checkpoint: Option<Checkpoint>,
     directory_lock: DirectoryLock,
-    /// The file that was last written again because it had changed under this process.
+    /// The file that has last changed under this process.
     changed_path: Option<PathBuf>,
 }
 
@@ -82,6 +82,7 @@ impl CheckpointSigner {
 impl AuditLog {
     /// Creates a log in `directory`, or continues its chain after removing a torn last line.
     /// Continuing a log needs no free disk space. On a full volume it applies the retention.
+    /// The lines of the open file count as durable only after the next sync.
     pub fn open(
         directory: impl AsRef<Path>,
         options: AuditOptions,
@@ -103,6 +104,9 @@ impl AuditLog {
             let excess_count = files.len().saturating_sub(max_file_count.get());
             files[..excess_count].iter().try_for_each(AuditFile::remove)?;
         }
+        // A rotation may have been unfinished. No file may be durable before the end of its predecessor.
+        let closed_files = &files[files.len().saturating_sub(MAX_UNSYNCED_FILE_COUNT)..];
+        closed_files.iter().try_for_each(AuditFile::repeat_writes)?;
         let has_unsigned_lines = true;
         Ok(Self {
             directory,
@@ -144,7 +148,11 @@ impl AuditLog {
     /// Appends the events in the ring of an earlier process that the open file lacks, and returns their
     /// number. The ring may be removed after the next sync.
     pub fn replay_ring(&mut self) -> Result<usize, StoreError> {
-        let mut events = read_ring_events(&self.directory)?;
+        self.append_missing_events(read_ring_events(&self.directory)?)
+    }
+
+    /// Appends those of an earlier process's `events` that the open file lacks, and returns their number.
+    pub fn append_missing_events(&mut self, mut events: Vec<String>) -> Result<usize, StoreError> {
         if events.is_empty() {
             return Ok(0);
         }
@@ -156,7 +164,7 @@ impl AuditLog {
             !logged_events.contains(event.as_str()) && is_single_line_object(event.as_bytes())
         });
         if !events.is_empty() {
-            // No signature covered the ring while the node was stopped.
+            // No signature covered these events while the node was stopped.
             let body =
                 RestartBody { unsigned_line_count: events.len() as u64, discarded_byte_count: 0 };
             self.append_events(&events)?;
@@ -276,7 +284,7 @@ impl AuditLog {
         self.options.max_file_size.saturating_sub(self.current_file.get_length())
     }
 
-    /// Returns, once, the path of a file that another process changed and this log wrote again.
+    /// Returns, once, the path of a file that another process changed. This log writes it again.
     pub fn take_changed_path(&mut self) -> Option<PathBuf> {
         self.changed_path.take()
     }
@@ -285,11 +293,19 @@ impl AuditLog {
     fn restore_changed_file(&mut self) -> Result<(), StoreError> {
         let files = self.unsynced_files.iter_mut().chain([&mut self.current_file]);
         for file in files.filter(|file| file.file.has_changed()) {
-            if let Some(lock) = restore_directory(&self.directory_lock, &self.directory)? {
-                self.directory_lock = lock;
+            match restore_directory(&self.directory_lock, &self.directory) {
+                Ok(None) => {}
+                Ok(Some(lock)) => self.directory_lock = lock,
+                // Unlike an unmounted mount point, a replacement of the volume has a copy of the log.
+                Err(StoreError::OtherDevice { .. }) if file.name.plain_path.is_file() => {
+                    self.directory_lock = lock_directory(&self.directory)?;
+                }
+                Err(error) => return Err(error),
+            }
+            if !std::mem::replace(&mut file.is_change_reported, true) {
+                self.changed_path = Some(file.name.plain_path.clone());
             }
             file.rewrite_file(get_time_ms())?;
-            self.changed_path = Some(file.name.plain_path.clone());
         }
         Ok(())
     }

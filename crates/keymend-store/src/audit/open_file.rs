@@ -1,7 +1,7 @@
 //! A file of a log that takes further lines, or whose last lines are not durable yet.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,7 +14,9 @@ use super::line::{
 };
 use super::sync_job::FileSync;
 use crate::error::IoContext;
-use crate::file::{StorageFile, open_writable, sync_parent_directory, write_atomically};
+use crate::file::{
+    StorageFile, create_atomically_with, open_writable, sync_parent_directory, write_atomically,
+};
 use crate::watched_file::{FileStamp, WatchedFile, stamp_file};
 use crate::{FORMAT_VERSION, StoreError};
 
@@ -34,6 +36,8 @@ pub(super) struct OpenFile {
     sync_descriptor: Arc<File>,
     /// The length that the running sync covers.
     syncing_length: Option<usize>,
+    /// Whether the log has reported that another process changed the file.
+    pub(super) is_change_reported: bool,
 }
 
 impl OpenFile {
@@ -83,7 +87,8 @@ impl OpenFile {
         } else {
             content.truncate(length);
             let mut file = Self::open(name, stamp, head, content)?;
-            file.needs_truncation = true;
+            // After a failed sync, the cache has lines that the device lacks, in clean pages.
+            (file.synced_length, file.written_length, file.needs_truncation) = (0, 0, true);
             file.content.tail.extend(lacks_only_terminator.then_some(b'\n'));
             file
         };
@@ -108,18 +113,23 @@ impl OpenFile {
             content: FileCopy::new(content),
             needs_truncation: false,
             syncing_length: None,
+            is_change_reported: false,
         })
     }
 
     /// D2: writes all lines to a new file at the path. What was there is kept under another name.
     pub(super) fn rewrite_file(&mut self, time_ms: u64) -> Result<(), StoreError> {
         let path = &self.name.plain_path;
-        self.name.set_aside(time_ms)?;
-        let stamp =
-            write_atomically(path, &self.content.restore_content().add_context("restore", path)?)?;
+        let content = self.content.restore_content().add_context("restore", path)?;
+        // The path keeps its file until the copy is durable, because a restart reads only that path.
+        let (_, stamp) = create_atomically_with(path, |file| {
+            file.write_all(&content)?;
+            file.sync_all()?;
+            self.name.preserve_content(time_ms)
+        })?;
         self.sync_descriptor = open_writable(path)?.into();
         self.file = open_watched_file(path, Some(stamp))?;
-        self.syncing_length = None;
+        (self.syncing_length, self.is_change_reported) = (None, false);
         (self.synced_length, self.written_length) =
             (self.content.get_length(), self.content.get_length());
         (self.file_length, self.needs_truncation) = (self.written_length, false);

@@ -15,6 +15,8 @@ use sha2::{Digest, Sha256};
 use crate::StoreError;
 use crate::error::IoContext;
 use crate::file::{is_same_file, remove_file_if_present};
+#[cfg(target_os = "linux")]
+use crate::watched_file::writer_watch::WriterWatch;
 
 const MAGIC: &[u8; 8] = b"kmring\0\x01";
 /// The magic number, the SHA-256 of the rest of the record, and 3 integers of 8 bytes.
@@ -42,6 +44,8 @@ pub struct Ring {
 pub struct RingFile {
     file: Arc<File>,
     path: PathBuf,
+    #[cfg(target_os = "linux")]
+    writer_watch: Option<WriterWatch>,
 }
 
 /// One record. It is durable once a positional write of all its bytes has succeeded.
@@ -72,8 +76,12 @@ impl RingWrite {
 }
 
 impl RingFile {
-    /// D2: returns whether another process has removed or replaced the file.
+    /// D2: returns whether another process has removed, replaced or modified the file.
     pub fn has_changed(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        if self.writer_watch.as_ref().is_some_and(WriterWatch::has_seen_writer) {
+            return true;
+        }
         !is_same_file(&self.file, &self.path)
     }
 }
@@ -93,7 +101,13 @@ impl Ring {
         let _ = rustix::fs::fcntl_setfl(&*file, rustix::fs::OFlags::DIRECT);
         let (last_numbers, segment_index, segment_length) = (Vec::new(), 0, SEGMENT_BYTES);
         let ring = Self { file: Arc::clone(&file), last_numbers, segment_index, segment_length };
-        Ok((ring, RingFile { file, path }))
+        let file = RingFile {
+            #[cfg(target_os = "linux")]
+            writer_watch: WriterWatch::start(&path),
+            file,
+            path,
+        };
+        Ok((ring, file))
     }
 
     /// Returns whether a record with all `events` would continue the current segment.
@@ -237,6 +251,23 @@ mod tests {
         assert_eq!(length, MAX_RING_BYTES as u64);
         let events = read_ring_events(directory.path()).unwrap();
         assert!(events.into_iter().eq((501..=last_number).map(format_event)));
+    }
+
+    /// D2
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn overwritten_ring_has_changed() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut ring, file) = Ring::create(directory.path()).unwrap();
+        write_event(&mut ring, 1, 0).unwrap();
+        assert_eq!(
+            (read_ring_events(directory.path()).unwrap().len(), file.has_changed()),
+            (1, false)
+        );
+        let writer = File::options().write(true).open(&file.path).unwrap();
+        writer.write_all_at(&[0; BLOCK_BYTES], 0).unwrap();
+        drop(writer);
+        assert!(file.has_changed());
     }
 
     #[test]

@@ -560,3 +560,61 @@ fn damage_at_any_offset_of_a_line_does_not_hide_the_next_event() {
         assert!(!entries.contains(['0', 'x']), "{damaged_line}: {entries}");
     }
 }
+
+/// The failed sync of an earlier process leaves lines only in clean pages, which no sync writes.
+#[test]
+fn start_writes_the_lines_of_the_open_file_again() {
+    let (directory, path, content) = create_signed_log();
+    let mut log = open_log(&directory, u64::MAX);
+    let device = FaultyFile::from_bytes(vec![0; content.len()]);
+    log.current_file.file = Box::new(device.clone());
+    log.write_checkpoint().unwrap();
+    fs::write(path, &device.lock_state().durable_bytes).unwrap();
+    assert_eq!(verify_directory(&directory).unwrap().event_count, 2);
+}
+
+#[test]
+fn start_writes_the_closed_plain_files_again() {
+    let directory = TempDir::new().unwrap();
+    let (_, files) = create_rotated_log(&directory);
+    for file in &files {
+        fs::File::open(file.get_path()).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    drop(open_log(&directory, u64::MAX));
+    for file in &files[..3] {
+        assert_ne!(file.read_metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
+    }
+    assert_eq!(verify_directory(&directory).unwrap().event_count, 3);
+}
+
+/// D2
+#[test]
+fn failed_rewrite_is_reported_once_and_leaves_the_file_in_the_log() {
+    let (directory, path, _) = create_signed_log();
+    let mut log = open_log(&directory, u64::MAX);
+    fs::create_dir(path.with_added_extension("tmp")).unwrap();
+    fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    for expected in [Some(path), None] {
+        log.append_events(&["{}"]).unwrap_err();
+        assert_eq!(log.take_changed_path(), expected);
+    }
+    assert_eq!(verify_directory(&directory).unwrap().event_count, 2);
+}
+
+/// D2: `/dev/shm` is another device.
+#[cfg(target_os = "linux")]
+#[test]
+fn log_continues_on_another_device_only_if_that_has_a_copy() {
+    let (old_volume, path, content) = create_signed_log();
+    let (parent, new_volume) = (TempDir::new().unwrap(), TempDir::new_in("/dev/shm").unwrap());
+    let link = parent.path().join("audit");
+    std::os::unix::fs::symlink(&old_volume, &link).unwrap();
+    let mut log = open_log(&link, u64::MAX);
+    fs::remove_file(&link).unwrap();
+    std::os::unix::fs::symlink(&new_volume, &link).unwrap();
+    let result = log.append_events(&["{}"]);
+    assert!(matches!(result, Err(StoreError::OtherDevice { .. })), "{result:?}");
+    fs::write(link.join(path.file_name().unwrap()), content).unwrap();
+    log.append_events(&["{}"]).unwrap();
+    assert_eq!(verify_directory(&new_volume).unwrap().event_count, 3);
+}

@@ -15,21 +15,21 @@ static INSTANCE: LazyLock<Option<OwnedFd>> =
 static TRIGGERED_WATCHES: Mutex<BTreeSet<i32>> = Mutex::new(BTreeSet::new());
 
 /// An inotify watch. A file can have only one at a time.
-pub(super) struct WriterWatch {
+pub(crate) struct WriterWatch {
     instance: &'static OwnedFd,
     descriptor: i32,
 }
 
 impl WriterWatch {
     /// Returns `None` if the user's inotify limits are reached.
-    pub(super) fn start(path: &Path) -> Option<Self> {
+    pub(crate) fn start(path: &Path) -> Option<Self> {
         let instance = INSTANCE.as_ref()?;
         let descriptor = inotify::add_watch(instance, path, WatchFlags::CLOSE_WRITE).ok()?;
         Some(Self { instance, descriptor })
     }
 
     /// Returns whether a descriptor that could write to the file was closed since the start.
-    pub(super) fn has_seen_writer(&self) -> bool {
+    pub(crate) fn has_seen_writer(&self) -> bool {
         let mut descriptors = TRIGGERED_WATCHES.lock().unwrap_or_else(PoisonError::into_inner);
         let mut buffer = [MaybeUninit::uninit(); 256];
         let mut reader = inotify::Reader::new(self.instance, &mut buffer);

@@ -130,6 +130,8 @@ impl LocalNode {
     fn build_command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.options.binary);
         command.args(["node", subcommand, "--config"]).arg(self.files.get_config_path());
+        // Copies of one fixture have the same cluster ID, and must not log each other's spilled events.
+        command.env("RUNTIME_DIRECTORY", self.options.get_log_directory());
         command.envs(self.options.environment.iter().flat_map(|hook| hook(self.node_id)));
         command.stdin(Stdio::null());
         command

@@ -16,6 +16,7 @@ use keymend_store::audit::list_log_files;
 use rustix::process::{Pid, Signal, kill_process_group};
 
 use super::Health;
+use super::capacity::measure_log_bytes;
 use crate::metrics::Metrics;
 use crate::storage::JoinGuard;
 use crate::{Config, NodeError};
@@ -89,9 +90,7 @@ impl ArchiveThread {
                 continue;
             }
             let result = self.process_closed_files(open_sequence);
-            let files = list_log_files(&self.directory).unwrap_or_default();
-            let sizes = files.iter().filter_map(|file| Some(file.read_metadata().ok()?.len()));
-            self.health.log_bytes.store(sizes.sum(), Relaxed);
+            self.health.log_bytes.store(measure_log_bytes(&self.directory), Relaxed);
             let has_caught_up =
                 result.is_ok() && self.health.open_sequence.load(Relaxed) == open_sequence;
             self.health.is_archiving.store(self.command.is_some() && has_caught_up, Relaxed);

@@ -55,6 +55,12 @@ impl GrowthRate {
     }
 }
 
+/// Returns the size of the readable files of the log in `directory`.
+pub(super) fn measure_log_bytes(directory: &std::path::Path) -> u64 {
+    let files = list_log_files(directory).unwrap_or_default();
+    files.iter().filter_map(|file| Some(file.read_metadata().ok()?.len())).sum()
+}
+
 /// Returns the whole days until `usable_bytes` are written.
 pub(super) fn compute_remaining_days(usable_bytes: u64, bytes_per_day: f64) -> u32 {
     ((usable_bytes as f64 / bytes_per_day.max(1.0)) as u32).min(MAX_REMAINING_DAYS)

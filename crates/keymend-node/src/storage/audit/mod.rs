@@ -44,11 +44,12 @@ use self::backlog::{BacklogCounts, Reservation};
 pub use self::capacity::{AUDIT_WARNING_DAYS, AuditCapacity};
 use self::capacity::{
     GrowthRate, MAX_REMAINING_DAYS, compute_remaining_days, estimate_stored_bytes,
+    measure_log_bytes,
 };
 use self::quota::AccountUsage;
 use self::ring::{RingOwner, RingState, RingWriter};
 use self::ring_io::RingIo;
-use self::spill::{SpillLocation, SpillQueue, read_spilled_events};
+use self::spill::{BatchCounts, SpillLocation, SpillQueue, read_spilled_events};
 use self::sync::{SyncRequest, report_durable_releases, start_sync_thread};
 use super::JoinGuard;
 use crate::driver::{Event, EventSender};
@@ -67,6 +68,8 @@ const BATCH_BYTES: usize = 64 << 10;
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Beside a slower write of the ring, the thread writes each event at once, so that it survives a kill.
 const SLOW_RING_DELAY: Duration = Duration::from_millis(30);
+/// The events of keys cause at most one sync in this time. A rebuild has thousands of them a second.
+const KEY_SYNC_INTERVAL: Duration = Duration::from_millis(200);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Sends events to the audit thread. Dropping it waits for a final checkpoint.
@@ -79,6 +82,8 @@ pub(crate) struct AuditWriter {
     batched_byte_count: usize,
     woken_at: Instant,
     was_ring_usable: bool,
+    /// The last result of [`Self::update_stall`].
+    is_stalled: bool,
     /// The last warning about an overdue write, and about an overdue sync.
     bypass_warned_at: [Option<Instant>; 2],
     stall_policy: StallPolicy,
@@ -93,13 +98,16 @@ pub(crate) struct AuditWriter {
 struct Health {
     backlog: BacklogCounts,
     ring: Arc<RingState>,
-    written_batch_count: Arc<AtomicU64>,
+    batch_counts: Arc<BatchCounts>,
     written_release_count: AtomicU64,
     durable_release_count: AtomicU64,
+    /// The last successful measurement.
     free_bytes: AtomicU64,
+    /// Whether the log has been opened.
+    is_open: AtomicBool,
     /// Whether the last write failed.
     is_failing: AtomicBool,
-    /// Whether it failed because the volume is full, or because the log cannot be opened at all.
+    /// Whether it failed because the volume is full.
     lacks_space: AtomicBool,
     needs_probe: AtomicBool,
     /// The start of the thread's operation.
@@ -131,9 +139,11 @@ enum Input {
 
 /// A sync that is running.
 struct PendingSync {
-    started_at: Instant,
     /// How many of the unsynced lines it covers.
     line_count: usize,
+    /// How many batches since the start, and how many of the replayed spill files, it covers.
+    batch_count: u64,
+    spill_file_count: usize,
     /// The checkpoint that the peers may learn once it is durable.
     checkpoint: Option<Checkpoint>,
     covers_ring: bool,
@@ -144,6 +154,8 @@ struct Line {
     reservation: Reservation,
     is_awaited: bool,
     kind: LineKind,
+    /// The time after the last sync at which the event needs one, unless a checkpoint suffices.
+    sync_interval: Option<Duration>,
     account: Option<AuditAccount>,
     bytes: Arc<[u8]>,
 }
@@ -168,11 +180,16 @@ struct AuditThread {
     metrics: Arc<Metrics>,
     /// The spill files of earlier processes.
     spilled_paths: Vec<PathBuf>,
+    /// Those whose events await a sync of the log.
+    replayed_paths: Vec<PathBuf>,
     received_batch_count: u64,
     unwritten_lines: Vec<Line>,
     /// A line takes memory until it is durable.
     unsynced_lines: Vec<Reservation>,
     needs_sync: bool,
+    /// The lowest [`Line::sync_interval`] since `sync_started_at`.
+    sync_interval: Option<Duration>,
+    sync_started_at: Instant,
     pending_sync: Option<PendingSync>,
     sync_sender: Sender<SyncRequest>,
     unsigned_byte_count: usize,
@@ -205,8 +222,12 @@ impl AuditWriter {
         let (batch_sender, batches) = mpsc::channel();
         let ring_io = RingIo::new(config.audit.use_io_uring.unwrap_or(true), events.clone())?;
         let sync_sender = start_sync_thread(Arc::clone(&health), events.clone(), sender.clone())?;
-        let location =
-            SpillLocation::new(get_runtime_directory(), cluster_id, &config.get_audit_directory());
+        let location = SpillLocation::new(
+            get_runtime_directory(),
+            cluster_id,
+            config.node_id,
+            &config.get_audit_directory(),
+        );
         let mut thread = AuditThread::new(
             config.get_audit_directory(),
             config.audit.get_options(),
@@ -229,9 +250,10 @@ impl AuditWriter {
             batched_byte_count: 0,
             woken_at: Instant::now(),
             was_ring_usable: false,
+            is_stalled: false,
             bypass_warned_at: [None; 2],
             stall_policy: config.audit.on_stall.unwrap_or_default(),
-            spill_queue: SpillQueue::new(location, Arc::clone(&health.written_batch_count)),
+            spill_queue: SpillQueue::new(location, Arc::clone(&health.batch_counts)),
             sender,
             _thread,
             health: HealthGuard(health),
@@ -261,9 +283,9 @@ impl AuditWriter {
         self.health.0.usage.lock().get_refused_accounts().clone()
     }
 
-    /// Writes the queued events to the ring, and passes them to the thread. If that is `spill_timeout`
-    /// behind at `now`, all unwritten events survive a kill once this returns.
-    pub fn submit_events(&mut self, now: Instant, spill_timeout: Duration) {
+    /// Writes the queued events to the ring, and passes them to the thread. If `is_spill_forced`, or the
+    /// log is stalled or a write is overdue at `now`, all unsynced events survive a kill once this returns.
+    pub fn submit_events(&mut self, now: Instant, is_spill_forced: bool) {
         self.ring.start_write(now, self.health.0.durable_release_count.load(Relaxed));
         let is_ring_slow =
             self.ring.get_write_start().is_some_and(|start| now >= start + SLOW_RING_DELAY);
@@ -271,7 +293,7 @@ impl AuditWriter {
         // The thread may have taken the events of a failed write already, and must now sync them.
         let has_ring_failed =
             std::mem::replace(&mut self.was_ring_usable, is_ring_usable) && !is_ring_usable;
-        let mut is_urgent = is_ring_slow || !is_ring_usable || spill_timeout.is_zero();
+        let mut is_urgent = is_ring_slow || !is_ring_usable || is_spill_forced;
         if !self.unsubmitted_lines.is_empty() {
             let batch = Arc::new(std::mem::take(&mut self.unsubmitted_lines));
             self.batched_byte_count += batch.iter().map(|line| line.bytes.len()).sum::<usize>();
@@ -290,15 +312,13 @@ impl AuditWriter {
             self.spill_queue.advance_due_times(now);
             drop(self.sender.send(Input::BatchesSent));
         }
-        self.spill_queue.update_files(now, spill_timeout);
+        self.spill_queue.update_files(now, is_spill_forced || self.is_stalled);
     }
 
     /// Executes [`keymend_protocol::Action::BypassAuditLog`].
     pub fn bypass_log(&mut self, is_written: bool) {
         let now = Instant::now();
-        if !is_written {
-            self.submit_events(now, Duration::ZERO);
-        }
+        self.submit_events(now, true);
         let warned_at = &mut self.bypass_warned_at[usize::from(is_written)];
         if warned_at.is_none_or(|time| now >= time + WARNING_INTERVAL) {
             *warned_at = Some(now);
@@ -326,18 +346,23 @@ impl AuditWriter {
         self.health.0.free_bytes.load(Relaxed)
     }
 
-    /// D3: returns whether the volume and the backlog have space for the events of signatures.
+    /// D3: returns whether the log is open, and the volume and the backlog have space for the events of
+    /// signatures. [`Self::update_stall`] precedes this.
     pub fn is_available(&self) -> bool {
-        let may_sign = self.stall_policy == StallPolicy::Sign || !self.is_stalled();
-        !self.health.0.lacks_space.load(Relaxed) && !self.health.0.backlog.is_full() && may_sign
+        let health = &self.health.0;
+        let may_stall = self.stall_policy == StallPolicy::Sign && health.is_open.load(Relaxed);
+        !health.lacks_space.load(Relaxed)
+            && !health.backlog.is_full()
+            && (may_stall || !self.is_stalled)
     }
 
-    /// D3: returns whether events wait in memory, because writes are slow or fail.
-    pub fn is_stalled(&self) -> bool {
+    /// D3: returns whether events wait in memory at `now`, because writes are slow or fail.
+    pub fn update_stall(&mut self, now: Instant) -> bool {
         let pending_since = *self.health.0.pending_since.lock();
-        let mut starts = pending_since.into_iter().chain(self.ring.get_write_start());
-        starts.any(|since| since.elapsed() > AUDIT_STALL_TIMEOUT)
-            || self.health.0.is_failing.load(Relaxed)
+        let starts = pending_since.into_iter().chain(self.ring.get_write_start());
+        let age = starts.map(|since| now - since).max().unwrap_or_default();
+        self.is_stalled = age > AUDIT_STALL_TIMEOUT || self.health.0.is_failing.load(Relaxed);
+        self.is_stalled
     }
 }
 
@@ -355,6 +380,17 @@ impl Line {
                 }
                 _ => LineKind::Other,
             },
+            sync_interval: match &timed.event {
+                AuditEvent::ChangeAccepted { .. } => Some(Duration::ZERO),
+                AuditEvent::VersionSettled { .. }
+                | AuditEvent::Dealt { .. }
+                | AuditEvent::Erased { .. }
+                | AuditEvent::Contributed { .. }
+                | AuditEvent::ContributedRange { .. }
+                | AuditEvent::Repaired { .. }
+                | AuditEvent::RepairedRange { .. } => Some(KEY_SYNC_INTERVAL),
+                _ => None,
+            },
             account: timed.event.get_account(),
             bytes: encode_event(timed).into(),
         }
@@ -369,7 +405,7 @@ impl AsRef<[u8]> for Line {
 
 impl Drop for AuditWriter {
     fn drop(&mut self) {
-        self.submit_events(Instant::now(), AUDIT_WAIT_TIMEOUT);
+        self.submit_events(Instant::now(), false);
         drop(self.sender.send(Input::Stop));
     }
 }
@@ -403,10 +439,13 @@ impl AuditThread {
             events,
             metrics,
             spilled_paths: Vec::new(),
+            replayed_paths: Vec::new(),
             received_batch_count: 0,
             unwritten_lines: Vec::new(),
             unsynced_lines: Vec::new(),
             needs_sync: false,
+            sync_interval: None,
+            sync_started_at: Instant::now(),
             pending_sync: None,
             sync_sender,
             // The first checkpoint is due at once.
@@ -465,15 +504,13 @@ impl AuditThread {
                 self.events.send_event(Event::FileChanged(path));
             }
             self.update_capacity(has_failed);
-            let lacks_space =
-                result.is_err_and(|error| self.log.is_none() || is_volume_full(error));
-            self.health.lacks_space.store(lacks_space, Relaxed);
+            self.health.lacks_space.store(result.is_err_and(is_volume_full), Relaxed);
             self.health.is_failing.store(has_failed, Relaxed);
             self.set_pending_since(None);
             if is_final {
                 return self.save_usage();
             }
-            timeout = match (has_failed, expects_batch) {
+            timeout = match (has_failed, expects_batch || self.sync_interval.is_some()) {
                 (true, _) => RETRY_DELAY,
                 (false, true) => 2 * BATCH_INTERVAL,
                 (false, false) => IDLE_INTERVAL,
@@ -489,15 +526,31 @@ impl AuditThread {
             if sync.covers_ring {
                 self.ring.finish_sync();
             }
-            self.unsynced_lines
-                .drain(..sync.line_count)
-                .for_each(|line| self.health.backlog.release_event(line));
+            self.release_synced_events(sync.line_count, sync.batch_count, sync.spill_file_count);
             if let Some(checkpoint) = sync.checkpoint {
                 self.events
                     .send_event(Event::AuditCheckpointSynced(convert_checkpoint(checkpoint)));
             }
         } else {
             self.unsynced_checkpoint = self.unsynced_checkpoint.or(sync.checkpoint);
+        }
+    }
+
+    /// Frees the other copies of the events that a successful sync has covered. See [`PendingSync`].
+    fn release_synced_events(
+        &mut self,
+        line_count: usize,
+        batch_count: u64,
+        spill_file_count: usize,
+    ) {
+        self.unsynced_lines
+            .drain(..line_count)
+            .for_each(|line| self.health.backlog.release_event(line));
+        self.health.batch_counts.synced_count.store(batch_count, Relaxed);
+        for path in self.replayed_paths.drain(..spill_file_count) {
+            if let Err(error) = std::fs::remove_file(&path) {
+                tracing::error!(%error, ?path, "cannot remove spilled audit events");
+            }
         }
     }
 
@@ -508,12 +561,14 @@ impl AuditThread {
     }
 
     fn set_pending_since(&self, since: Option<Instant>) {
-        let sync_start = self.pending_sync.as_ref().map(|sync| sync.started_at);
+        let sync_start = self.pending_sync.is_some().then_some(self.sync_started_at);
         *self.health.pending_since.lock() = since.into_iter().chain(sync_start).min();
     }
 
     fn update_capacity(&mut self, has_failed: bool) {
-        let free_bytes = count_free_bytes(&self.directory).unwrap_or(0);
+        // The log then fails too. The last value keeps the quota as it was, instead of refusing everyone.
+        let free_bytes =
+            count_free_bytes(&self.directory).unwrap_or(self.health.free_bytes.load(Relaxed));
         let usable_bytes = free_bytes.saturating_sub(self.options.min_free_bytes);
         let frees_space = (self.options.max_file_count.is_some() && !has_failed)
             || (self.health.is_archiving.load(Relaxed) && usable_bytes > 0);
@@ -563,29 +618,37 @@ impl AuditThread {
                 });
                 let log = AuditLog::open(&self.directory, self.options, signer)?;
                 AccountUsage::load_counts(&self.health.usage, &self.directory);
+                self.health.log_bytes.store(measure_log_bytes(&self.directory), Relaxed);
                 self.log.insert(log)
             }
         };
         // The archive thread frees space also when the next write fails.
         self.health.open_sequence.store(log.get_open_sequence(), Relaxed);
         self.has_unsigned_release |= self.ring.replay_events(log)?;
-        while let Some(path) = self.spilled_paths.first() {
-            let report_error =
-                |error| tracing::error!(%error, ?path, "cannot move spilled audit events");
-            if let Ok(events) = read_spilled_events(path).map_err(report_error) {
-                log.append_events(&events)?;
-                tracing::warn!(
-                    event_count = events.len(),
-                    "logged the events of an earlier process"
-                );
-                (self.has_unsigned_release, self.needs_sync) = (true, true);
-                std::fs::remove_file(path).unwrap_or_else(report_error);
+        self.health.is_open.store(true, Relaxed);
+        if !self.spilled_paths.is_empty() {
+            let (mut events, mut paths) = (Vec::new(), Vec::new());
+            for path in &self.spilled_paths {
+                match read_spilled_events(path) {
+                    Ok(file_events) => {
+                        events.extend(file_events);
+                        paths.push(path.clone());
+                    }
+                    Err(error) => {
+                        tracing::error!(%error, ?path, "cannot read spilled audit events")
+                    }
+                }
             }
-            self.spilled_paths.remove(0);
+            let event_count = log.append_missing_events(events)?;
+            tracing::warn!(event_count, "logged the events of an earlier process");
+            (self.has_unsigned_release, self.needs_sync) = (true, true);
+            (self.spilled_paths, self.replayed_paths) = (Vec::new(), paths);
         }
         log.append_events(&list_needed_lines(&self.unwritten_lines))?;
-        self.health.written_batch_count.store(self.received_batch_count, Relaxed);
+        self.health.batch_counts.written_count.store(self.received_batch_count, Relaxed);
         let taken_lines = std::mem::take(&mut self.unwritten_lines);
+        let sync_intervals = taken_lines.iter().filter_map(|line| line.sync_interval);
+        self.sync_interval = sync_intervals.chain(self.sync_interval).min();
         let awaited_count = taken_lines.iter().filter(|line| line.is_awaited).count();
         if awaited_count > 0 {
             self.health.written_release_count.fetch_add(awaited_count as u64, Relaxed);
@@ -635,7 +698,11 @@ impl AuditThread {
             log.write_checkpoint()?;
             let release_count = self.health.written_release_count.load(Relaxed);
             report_durable_releases(&self.health, &self.events, release_count);
-            self.unsynced_lines.drain(..).for_each(|line| self.health.backlog.release_event(line));
+            self.release_synced_events(
+                self.unsynced_lines.len(),
+                self.received_batch_count,
+                self.replayed_paths.len(),
+            );
             return self.ring.remove_file(&self.directory);
         }
         log.check_writable()?;
@@ -656,6 +723,9 @@ impl AuditThread {
             && self.pending_sync.is_none()
             && (self.needs_sync
                 || log.is_rotating()
+                || self
+                    .sync_interval
+                    .is_some_and(|interval| self.sync_started_at.elapsed() >= interval)
                 || (self.health.durable_release_count.load(Relaxed) < release_count
                     && self.ring.take_sync_request()))
         {
@@ -665,11 +735,15 @@ impl AuditThread {
             }
             let result = self.sync_sender.send((job, release_count));
             assert!(result.is_ok(), "the sync thread runs until its sender is dropped");
-            let line_count = self.unsynced_lines.len();
-            let (started_at, checkpoint) = (Instant::now(), self.unsynced_checkpoint.take());
-            self.pending_sync =
-                Some(PendingSync { started_at, line_count, checkpoint, covers_ring });
-            self.needs_sync = false;
+            (self.needs_sync, self.sync_interval, self.sync_started_at) =
+                (false, None, Instant::now());
+            self.pending_sync = Some(PendingSync {
+                line_count: self.unsynced_lines.len(),
+                batch_count: self.health.batch_counts.written_count.load(Relaxed),
+                spill_file_count: self.replayed_paths.len(),
+                checkpoint: self.unsynced_checkpoint.take(),
+                covers_ring,
+            });
         }
         Ok(())
     }

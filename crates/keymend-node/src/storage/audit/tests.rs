@@ -44,11 +44,62 @@ fn exhausted_account_stays_exhausted_after_a_restart() {
     thread.write_lines(true, true).unwrap();
     thread.update_exhausted_accounts(usable_bytes);
     assert_eq!(thread.exhausted_accounts, [AuditAccount::Dealings].into());
-    let log_bytes = thread.health.log_bytes.load(Relaxed);
     drop(thread);
 
     let mut thread = open_audit_thread(directory.path(), usable_bytes);
-    thread.health.log_bytes.store(log_bytes, Relaxed);
     thread.update_exhausted_accounts(usable_bytes);
     assert!(thread.exhausted_accounts.contains(&AuditAccount::Dealings));
+}
+
+#[test]
+fn volume_that_cannot_be_measured_keeps_its_quota() {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("audit");
+    let mut thread = open_audit_thread(&directory, 4096);
+    thread.health.usage.lock().add_event(AuditAccount::Dealings, 100_000);
+    thread.health.log_bytes.store(100_000, Relaxed);
+    thread.update_capacity(false);
+    std::fs::remove_dir_all(directory).unwrap();
+    thread.update_capacity(true);
+    assert_eq!(thread.exhausted_accounts, [].into());
+}
+
+#[test]
+fn events_of_changes_and_keys_start_a_sync() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut thread = open_audit_thread(directory.path(), 1 << 20);
+    let (sync_sender, jobs) = mpsc::channel();
+    thread.sync_sender = sync_sender;
+    let change = keymend_protocol::ChangeDigest([0; 16]);
+    let alarm = keymend_protocol::Alarm::LogFork { index: 0 };
+    for (event, delay, expected_count) in [
+        (AuditEvent::Erased { key_id: KeyId::MIN }, KEY_SYNC_INTERVAL, 1),
+        (AuditEvent::ChangeAccepted { change, operators: Vec::new() }, Duration::ZERO, 1),
+        (AuditEvent::Alarm { alarm }, KEY_SYNC_INTERVAL, 0),
+    ] {
+        thread.unwritten_lines.push(Line::from_event(&TimedEvent { time_ms: 0, event }));
+        thread.write_lines(false, false).unwrap();
+        (thread.needs_sync, thread.pending_sync) = (false, None);
+        thread.sync_started_at = Instant::now() - delay;
+        thread.start_sync().unwrap();
+        assert_eq!(jobs.try_iter().count(), expected_count);
+    }
+}
+
+#[test]
+fn replayed_spill_file_stays_until_a_sync_succeeds() {
+    let (directory, runtime_directory) =
+        (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let mut thread = open_audit_thread(directory.path(), 1 << 20);
+    let (sync_sender, _jobs) = mpsc::channel();
+    let path = runtime_directory.path().join("spill");
+    std::fs::write(&path, "{}").unwrap();
+    (thread.sync_sender, thread.spilled_paths) = (sync_sender, vec![path.clone()]);
+    for has_succeeded in [false, true] {
+        thread.write_lines(true, false).unwrap();
+        thread.start_sync().unwrap();
+        assert!(path.exists());
+        thread.finish_sync(has_succeeded);
+    }
+    assert!(!path.exists());
 }
