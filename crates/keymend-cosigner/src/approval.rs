@@ -70,6 +70,34 @@ impl Summary {
     pub fn compute_approval_id(&self) -> ApprovalId {
         ApprovalId(hash_value("keymend/1/approval", self))
     }
+
+    /// Returns whether votes for this summary hold for `other`, a request of the same transaction.
+    ///
+    /// People have seen each effect, and either the keys that sign or the rules that cover them.
+    pub(crate) fn covers_summary(&self, other: &Self) -> bool {
+        let has_same_rules = self.lines == other.lines && !self.lines.is_empty();
+        (self.fee == other.fee && self.list_effects() == other.list_effects())
+            && (self.key_ids == other.key_ids || has_same_rules)
+    }
+
+    /// Returns the identity of an approval of format 1, which stored only the summary.
+    ///
+    /// It is equal for all requests of one transaction, but also for Solana messages with equal effects.
+    pub(crate) fn compute_legacy_identity(&self) -> [u8; 32] {
+        let label = "keymend/1/legacy-identity";
+        match self.chain.as_deref() {
+            // The description has the transaction's ID.
+            Some("bitcoin") => hash_value(label, &self.description),
+            Some("solana") => {
+                hash_value(label, &(&self.description, &self.fee, self.list_effects()))
+            }
+            _ => self.digest,
+        }
+    }
+
+    fn list_effects(&self) -> Vec<SummaryLine> {
+        self.lines.iter().map(|line| SummaryLine { rule: String::new(), ..line.clone() }).collect()
+    }
 }
 
 /// A transaction in the queue.
@@ -81,11 +109,14 @@ pub struct Approval {
     pub status: ApprovalStatus,
     /// The approvals that the transaction needed when it was last requested.
     pub threshold: usize,
-    /// The names of those who have approved.
+    /// The names of those who have approved. A signed transaction has the key of a removed approver.
     pub approved_by: Vec<String>,
     /// The name of the approver who has rejected it.
     pub rejected_by: Option<String>,
-    /// When it leaves the queue.
+    /// Whether a co-signature has been released, which a rejection cannot recall.
+    #[serde(default)]
+    pub was_signed: bool,
+    /// When it leaves the queue. A rejection never ends.
     pub expires_at_ms: u64,
     /// The decoded transaction.
     pub summary: Summary,
@@ -125,6 +156,6 @@ pub enum ApprovalOperation {
     Show(ApprovalId),
     /// Adds the approver's vote.
     Approve(ApprovalId),
-    /// Denies the transaction until it leaves the queue.
+    /// Denies every later request of the transaction.
     Reject(ApprovalId),
 }

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, HashSet};
 use alloy_primitives::U256;
 use keymend_api::quote_value;
 use keymend_crypto::identity::PublicKey;
-use keymend_types::encoding::hash_value;
-use keymend_wallet::{Account, AccountKey, SigningPlan};
+use keymend_types::encoding::{encode_value, hash_value};
+use keymend_wallet::ethereum::derive_address;
+use keymend_wallet::{Account, AccountKey, DecodedTransaction, SigningPlan};
 
 use crate::amount::format_amount;
 use crate::approval::{Summary, SummaryLine};
@@ -17,6 +18,8 @@ use crate::rules::{PaymentRule, Permission, Rule, Rules, Scope, format_recipient
 /// A transaction that the rules allow, if the daily limits and the approvers do.
 #[derive(Debug)]
 pub(crate) struct Assessment {
+    /// The key of the transaction's amounts, votes and rejections. See [`compute_identity`].
+    pub(crate) identity: [u8; 32],
     /// By rule index: the amount. Each of these rules is also charged the whole fee.
     pub(crate) amounts: BTreeMap<usize, U256>,
     pub(crate) fee: U256,
@@ -47,6 +50,7 @@ impl Rules {
         let signers = keys.iter().filter(|key| key_ids.remove(&key.account.key_id)).collect();
         let assessor = Assessor { rules: self, keys, signers };
         let mut assessment = Assessment {
+            identity: compute_identity(keys, plan)?,
             amounts: BTreeMap::new(),
             fee: U256::ZERO,
             summary: Summary {
@@ -94,6 +98,27 @@ impl Rules {
         }
         Ok(assessment)
     }
+}
+
+/// Hashes what the chain executes, whichever client asks and whichever of its signers sign.
+///
+/// An Ethereum digest omits the sender, and equal transactions of two senders are two payments.
+fn compute_identity(keys: &[AccountKey], plan: &SigningPlan) -> Result<[u8; 32]> {
+    let payload = &plan.arguments[0].payload;
+    let (chain, content) = match &plan.transaction {
+        DecodedTransaction::Psbt(transaction) => {
+            ("bitcoin", bitcoin::consensus::serialize(&transaction.psbt.unsigned_tx))
+        }
+        DecodedTransaction::Solana(_) => ("solana", encode_value(payload)),
+        DecodedTransaction::Ethereum { from, .. } => {
+            ("ethereum", encode_value(&(from.0.0, payload)))
+        }
+        DecodedTransaction::TypedData(_) | DecodedTransaction::PersonalMessage(_) => {
+            let signer = derive_address(&keys[0]).map_err(|error| error.to_string())?;
+            ("ethereum", encode_value(&(signer.0.0, payload)))
+        }
+    };
+    Ok(hash_value("keymend/1/transaction-identity", &(chain, content)))
 }
 
 impl Assessment {

@@ -9,7 +9,9 @@ use http::header::AUTHORIZATION;
 use http::{Method, StatusCode};
 use keymend_api::{decode_json, format_cosignatures};
 use keymend_crypto::identity::{PreparedPublicKey, PublicKey, SigningKey};
-use keymend_http::{Monitor, Request, Response, build_json_response, read_body, serve_connections};
+use keymend_http::{
+    Monitor, Request, Response, StopToken, build_json_response, read_body, serve_connections,
+};
 use keymend_types::api::{Cosignature, MAX_EXPIRY_MS};
 use keymend_wallet::cosigning::{COSIGN_ROUTE, CosignRequest, CosignResponse, Credential};
 use keymend_wallet::{Error, MAX_BODY_BYTES, Result};
@@ -30,7 +32,7 @@ const MAX_BUFFERED_BYTES: usize = 4 * MAX_BODY_BYTES;
 /// A co-signer with its key, rules and ledger.
 pub struct Cosigner {
     service: Arc<Service>,
-    ledger_error: oneshot::Receiver<anyhow::Error>,
+    ledger_result: oneshot::Receiver<anyhow::Result<()>>,
 }
 
 struct Service {
@@ -53,7 +55,7 @@ impl Cosigner {
         );
         let client_keys = prepare_keys(&rules.clients).context("clients")?;
         let approver_keys = prepare_keys(rules.approvers.keys()).context("approvers")?;
-        let (ledger, ledger_error) = LedgerHandle::start_thread(ledger)?;
+        let (ledger, ledger_result) = LedgerHandle::start_thread(ledger)?;
         let service = Service {
             key,
             rules,
@@ -63,14 +65,26 @@ impl Cosigner {
             buffer_permits: Semaphore::new(MAX_BUFFERED_BYTES),
             monitor: Monitor::new("keymend_cosigner"),
         };
-        Ok(Self { service: Arc::new(service), ledger_error })
+        Ok(Self { service: Arc::new(service), ledger_result })
     }
 
-    /// Serves plain HTTP/1.1 on `listener` until the ledger fails, and returns that error.
-    pub async fn serve_connections(self, listener: TcpListener) -> anyhow::Error {
+    /// Serves plain HTTP/1.1 on `listener` until `stop` or a failure of the ledger, and closes that.
+    ///
+    /// Callers repeat the requests that it leaves unanswered.
+    pub async fn serve_connections(
+        self,
+        listener: TcpListener,
+        stop: StopToken,
+    ) -> anyhow::Result<()> {
+        let serve_requests = async {
+            let server = serve_connections(listener, self.service.clone(), Service::answer_request);
+            stop.run_until_cancelled(server).await;
+            self.service.ledger.request_close().await;
+            std::future::pending::<std::convert::Infallible>().await
+        };
         tokio::select! {
-            never = serve_connections(listener, self.service, Service::answer_request) => match never {},
-            error = self.ledger_error => error.unwrap_or_else(Into::into).context("cannot write the ledger"),
+            never = serve_requests => match never {},
+            result = self.ledger_result => result.unwrap_or_else(|error| Err(error.into())).context("cannot write the ledger"),
         }
     }
 }

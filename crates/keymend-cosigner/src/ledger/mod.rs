@@ -3,7 +3,9 @@
 //! One thread decides all requests in sequence, and commits those that arrived during its last
 //! commit together. No decision is released before its commit, and a failed commit ends the thread.
 
+mod checkpoint;
 mod queue;
+mod rule_versions;
 mod spending;
 mod writer;
 
@@ -11,11 +13,13 @@ use std::fs::{File, OpenOptions};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use keymend_wallet::Error;
-use rusqlite::{Connection, params};
-use spending::Spending;
+use rule_versions::RuleVersions;
+use rusqlite::{Connection, OptionalExtension, params};
+use spending::{Charge, Spending};
 pub(crate) use writer::LedgerHandle;
 
 use crate::Rules;
@@ -23,10 +27,12 @@ use crate::assessment::Assessment;
 
 /// `kmcl` in ASCII.
 const APPLICATION_ID: u32 = 0x6b6d_636c;
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 /// How long operators can read a row that no longer counts.
 const RETENTION_MS: u64 = 7 * DAY_MS;
+/// The running time after which a row no longer counts, whatever the clock says.
+const MIN_UPTIME_MS: u64 = DAY_MS + DAY_MS / 24;
 
 /// A refusal of one request. An outer error is a failure of the ledger.
 type Decision<T> = std::result::Result<T, Error>;
@@ -37,6 +43,9 @@ pub struct Ledger {
     connection: Connection,
     rules: Arc<Rules>,
     spending: Spending,
+    /// The column `uptime_ms` at `opened_at`.
+    pub(crate) start_uptime_ms: u64,
+    opened_at: Instant,
     /// Closing any descriptor of the file releases SQLite's locks, so this is dropped last.
     _lock: File,
 }
@@ -49,15 +58,16 @@ impl Ledger {
         let schema = include_str!("schema.sql");
         Ok(Connection::open(path)?.execute_batch(&format!(
             "PRAGMA synchronous = EXTRA; BEGIN; {schema}
-             PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {FORMAT}; COMMIT;"
+             PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = 1; COMMIT;"
         ))?)
     }
 
-    /// Opens an existing ledger. A missing one is an error, because it would reset all limits.
+    /// Opens and upgrades an existing ledger. A missing one is an error, because it would reset all limits.
     pub fn open_file(path: &Path, rules: Rules, now_ms: u64) -> Result<Self> {
         let lock = File::open(path).with_context(|| format!("cannot open the ledger {path:?}"))?;
         lock.try_lock().with_context(|| format!("another co-signer uses the ledger {path:?}"))?;
         let load_ledger = || {
+            let missing_log = checkpoint::find_missing_log(path)?;
             let connection = Connection::open(path)?;
             let read_pragma =
                 |name| connection.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
@@ -66,64 +76,147 @@ impl Ledger {
                 "it is not a co-signer's ledger"
             );
             let format = read_pragma("user_version")?;
-            ensure!(format == FORMAT, "it has format {format}; this release reads format {FORMAT}");
-            // A recovered commit may exist only in the page cache. The checkpoint syncs it, before a
-            // retry is answered from it.
+            ensure!(
+                (1..=FORMAT).contains(&format),
+                "it has format {format}; this release reads formats 1 to {FORMAT}"
+            );
+            if let Some(log_path) = missing_log.filter(|_| format > 1) {
+                checkpoint::check_completeness(&connection, &log_path)?;
+            }
             connection.execute_batch(
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -65536;
-                 PRAGMA wal_checkpoint(TRUNCATE);",
+                 PRAGMA wal_autocheckpoint = 0; BEGIN IMMEDIATE;",
             )?;
-            let spending = Spending::load(&connection, &rules, now_ms)?;
-            Ok(Self { connection, rules: Arc::new(rules), spending, _lock: lock })
+            if format == 1 {
+                connection.execute_batch(include_str!("upgrade-2.sql"))?;
+                queue::add_legacy_identities(&connection)?;
+            }
+            let versions = RuleVersions::register(&connection, &rules, format == 1)?;
+            // A recovered commit may exist only in the page cache. The checkpoint syncs it, before a
+            // retry is answered from it.
+            checkpoint::prepare_checkpoint(&connection)?;
+            connection.execute_batch("COMMIT")?;
+            checkpoint::finish_checkpoint(&connection)?;
+            let start_uptime_ms: i64 = connection.query_row(
+                "SELECT coalesce(max(uptime_ms), 0) FROM (
+                     SELECT uptime_ms FROM spending UNION ALL SELECT uptime_ms FROM approvals UNION ALL
+                     SELECT uptime_ms FROM transactions WHERE rowid = (SELECT max(rowid) FROM transactions))",
+                [],
+                |row| row.get(0),
+            )?;
+            Ok(Self {
+                spending: Spending::load(&connection, versions, now_ms)?,
+                connection,
+                rules: Arc::new(rules),
+                start_uptime_ms: start_uptime_ms as u64,
+                opened_at: Instant::now(),
+                _lock: lock,
+            })
         };
         load_ledger().with_context(|| format!("cannot read the ledger {path:?}"))
+    }
+
+    /// Leaves all commits in the main file. SQLite deletes the log, unless a reader has it open.
+    pub(crate) fn close_file(self) -> Result<()> {
+        checkpoint::prepare_checkpoint(&self.connection)?;
+        checkpoint::finish_checkpoint(&self.connection)?;
+        self.connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?;
+        Ok(self.connection.close().map_err(|(_, error)| error)?)
     }
 
     pub(crate) fn get_rules(&self) -> &Arc<Rules> {
         &self.rules
     }
 
+    fn get_uptime_ms(&self) -> i64 {
+        (self.start_uptime_ms + self.opened_at.elapsed().as_millis() as u64) as i64
+    }
+
     /// Counts `assessment` against the daily limits, unless it exceeds one or must wait for people.
+    ///
+    /// A repetition passes the same checks. Only what it has been charged does not count again.
     pub(crate) fn authorize_transaction(
         &mut self,
         assessment: &Assessment,
         now_ms: u64,
     ) -> Result<Decision<()>> {
-        let summary = &assessment.summary;
-        let query = "SELECT 1 FROM transactions WHERE digest = ? AND signed_at_ms > ?";
-        let parameters = params![&summary.digest, now_ms.saturating_sub(DAY_MS) as i64];
-        if self.connection.prepare_cached(query)?.exists(parameters)? {
-            return Ok(Ok(()));
-        }
-        let threshold = match self.spending.check_limits(&self.rules, assessment, now_ms) {
+        let approval = match self.find_votes(assessment, now_ms)? {
+            Ok(approval) => approval,
+            Err(rejection) => return Ok(Err(rejection)),
+        };
+        self.spending.follow_clock(&self.connection, now_ms)?;
+        let earlier_charges = self.read_charges(assessment, now_ms)?;
+        let was_signed = earlier_charges.is_some();
+        let mut charges = earlier_charges.unwrap_or_default();
+        let threshold = match self.spending.check_limits(&self.rules, assessment, &charges) {
             Ok(threshold) => threshold,
             Err(reason) => return Ok(Err(Error::Denied(reason))),
         };
-        // A rejection also holds if the transaction needs no approval any more.
-        if let Err(refusal) = self.consume_approval(summary, threshold, now_ms)? {
-            return Ok(Err(refusal));
+        let vote_count =
+            match self.consume_votes(assessment, approval, threshold, was_signed, now_ms)? {
+                Ok(vote_count) => vote_count,
+                Err(refusal) => return Ok(Err(refusal)),
+            };
+        let new_charges =
+            self.spending.list_new_charges(&self.rules, assessment, &charges, vote_count, now_ms);
+        if was_signed && new_charges.is_empty() {
+            return Ok(Ok(()));
         }
-        self.spending.add_transaction(
-            &self.connection,
-            &self.rules,
-            assessment,
-            threshold > 0,
-            now_ms,
-        )?;
-        (self.connection.prepare_cached("REPLACE INTO transactions VALUES (?, ?, ?)")?)
-            .execute(params![&summary.digest, now_ms as i64, serde_json::to_string(summary)?])?;
+        let uptime_ms = self.get_uptime_ms();
+        for charge in new_charges {
+            self.spending.add_charge(&self.connection, &charge, uptime_ms)?;
+            charges.push(charge);
+        }
+        let (summary, charges) =
+            (serde_json::to_string(&assessment.summary)?, serde_json::to_string(&charges)?);
+        (self.connection.prepare_cached("REPLACE INTO transactions VALUES (?, ?, ?, ?, ?)")?)
+            .execute(params![&assessment.identity, now_ms as i64, summary, charges, uptime_ms])?;
         Ok(Ok(()))
     }
 
-    /// Deletes up to `row_count` old rows of each table.
+    /// Returns the charges of the last 24 hours, or `None` if `assessment` was not co-signed in them.
+    fn read_charges(&self, assessment: &Assessment, now_ms: u64) -> Result<Option<Vec<Charge>>> {
+        let start_ms = now_ms.saturating_sub(DAY_MS);
+        let query =
+            "SELECT charges, signed_at_ms FROM transactions WHERE digest = ? AND signed_at_ms > ?";
+        for key in [&assessment.identity, &assessment.summary.digest] {
+            let row: Option<(Option<String>, i64)> = (self.connection.prepare_cached(query)?)
+                .query_row(params![key, start_ms as i64], |row| row.try_into())
+                .optional()?;
+            let Some((text, signed_at_ms)) = row else { continue };
+            let mut charges = match text {
+                Some(text) => serde_json::from_str(&text)?,
+                // Format 1 has charged the whole transaction.
+                None => self.spending.list_new_charges(
+                    &self.rules,
+                    assessment,
+                    &[],
+                    0,
+                    signed_at_ms as u64,
+                ),
+            };
+            charges.retain(|charge: &Charge| charge.time_ms > start_ms);
+            return Ok(Some(charges));
+        }
+        Ok(None)
+    }
+
+    /// Deletes up to `row_count` old rows of each table, but no rejection.
     pub(crate) fn delete_old_rows(&self, row_count: usize, now_ms: u64) -> Result<()> {
         let cutoff_ms = now_ms.saturating_sub(RETENTION_MS) as i64;
-        for (table, column) in [("transactions", "signed_at_ms"), ("approvals", "expires_at_ms")] {
-            let statement = format!(
-                "DELETE FROM {table} WHERE rowid IN (SELECT rowid FROM {table} WHERE {column} < ? LIMIT ?)"
-            );
-            self.connection.prepare_cached(&statement)?.execute([cutoff_ms, row_count as i64])?;
+        let cutoff_uptime_ms = self.get_uptime_ms() - MIN_UPTIME_MS as i64;
+        for statement in [
+            "DELETE FROM transactions WHERE uptime_ms < ?3 AND rowid IN (
+                 SELECT rowid FROM transactions WHERE signed_at_ms < ?1 ORDER BY signed_at_ms LIMIT ?2)",
+            "DELETE FROM approvals WHERE uptime_ms < ?3 AND rowid IN (
+                 SELECT rowid FROM approvals WHERE rejected_by IS NULL AND expires_at_ms < ?1
+                 ORDER BY expires_at_ms LIMIT ?2)",
+            "DELETE FROM spending WHERE uptime_ms < ?3 AND minute IN (
+                 SELECT minute FROM spending WHERE minute < ?1 / 60000 ORDER BY minute LIMIT ?2)",
+        ] {
+            let parameters = [cutoff_ms, row_count as i64, cutoff_uptime_ms];
+            self.connection.prepare_cached(statement)?.execute(parameters)?;
         }
-        Spending::delete_rows_before(&self.connection, cutoff_ms)
+        Ok(())
     }
 }

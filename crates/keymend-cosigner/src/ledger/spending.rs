@@ -1,12 +1,14 @@
 //! The totals of each rule in the last 24 hours, by minute.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use alloy_primitives::U256;
 use anyhow::Result;
 use rusqlite::{Connection, OptionalExtension, Row, params};
+use serde::{Deserialize, Serialize};
 
 use super::DAY_MS;
+use super::rule_versions::{RuleVersions, VersionId};
 use crate::Rules;
 use crate::amount::format_amount;
 use crate::assessment::Assessment;
@@ -15,7 +17,7 @@ use crate::rules::ApprovalRule;
 const MINUTE_MS: u64 = 60_000;
 
 /// A sum saturates, so it can only overstate.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Totals {
     amount: U256,
     unapproved_amount: U256,
@@ -28,6 +30,14 @@ impl Totals {
             amount: self.amount.saturating_add(other.amount),
             unapproved_amount: self.unapproved_amount.saturating_add(other.unapproved_amount),
             fee: self.fee.saturating_add(other.fee),
+        }
+    }
+
+    fn subtract_totals(self, other: &Self) -> Self {
+        Self {
+            amount: self.amount.saturating_sub(other.amount),
+            unapproved_amount: self.unapproved_amount.saturating_sub(other.unapproved_amount),
+            fee: self.fee.saturating_sub(other.fee),
         }
     }
 
@@ -45,6 +55,15 @@ impl Totals {
     }
 }
 
+/// What one request has added to the totals of a rule.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Charge {
+    version_id: VersionId,
+    pub(super) time_ms: u64,
+    #[serde(flatten)]
+    totals: Totals,
+}
+
 /// The minutes that count for one rule. After the clock steps back, some are in the future.
 #[derive(Clone, Debug, Default)]
 struct Window {
@@ -58,13 +77,9 @@ impl Window {
         (*entry, self.sum) = (entry.add_totals(totals), self.sum.add_totals(totals));
     }
 
-    fn compute_sum(&mut self, now_ms: u64) -> Totals {
-        let first_minute = compute_first_minute(now_ms);
-        if self.minutes.first_key_value().is_some_and(|(minute, _)| *minute < first_minute) {
-            self.minutes = self.minutes.split_off(&first_minute);
-            self.sum = self.minutes.values().fold(Totals::default(), Totals::add_totals);
-        }
-        self.sum
+    fn remove_minutes_before(&mut self, first_minute: u64) {
+        self.minutes = self.minutes.split_off(&first_minute);
+        self.sum = self.minutes.values().fold(Totals::default(), Totals::add_totals);
     }
 }
 
@@ -73,43 +88,79 @@ fn compute_first_minute(now_ms: u64) -> u64 {
     now_ms.saturating_sub(DAY_MS) / MINUTE_MS
 }
 
-/// One window for each rule.
 #[derive(Debug)]
-pub(super) struct Spending(Vec<Window>);
+pub(super) struct Spending {
+    versions: RuleVersions,
+    /// By rule index.
+    windows: HashMap<usize, Window>,
+    /// The windows have all rows from this minute on, and no others.
+    first_minute: u64,
+}
 
 impl Spending {
-    /// The rows of a renamed or removed rule count for every rule with its chain, asset and action.
-    pub(super) fn load(connection: &Connection, rules: &Rules, now_ms: u64) -> Result<Self> {
-        let subjects: Vec<_> = rules
-            .rules
-            .iter()
-            .map(|rule| rule.as_payment().map(|rule| rule.format_subject()))
-            .collect();
-        let mut windows = vec![Window::default(); subjects.len()];
-        let mut statement = connection.prepare("SELECT * FROM spending WHERE minute >= ?")?;
-        let mut rows = statement.query([compute_first_minute(now_ms) as i64])?;
-        while let Some(row) = rows.next()? {
-            let (name, subject): (String, Option<String>) = (row.get("rule")?, row.get("subject")?);
-            let totals = Totals::parse_columns(Totals::from_row(row)?)?;
-            let indexes = (0..subjects.len()).filter(|index| subjects[*index] == subject);
-            let own_index = indexes.clone().find(|index| rules.rules[*index].name == name);
-            for index in indexes.filter(|index| own_index.is_none_or(|own| own == *index)) {
-                windows[index].add_totals(row.get::<_, i64>("minute")? as u64, &totals);
+    pub(super) fn load(
+        connection: &Connection,
+        versions: RuleVersions,
+        now_ms: u64,
+    ) -> Result<Self> {
+        let mut spending =
+            Self { versions, windows: HashMap::new(), first_minute: i64::MAX as u64 };
+        spending.follow_clock(connection, now_ms)?;
+        Ok(spending)
+    }
+
+    /// Moves the windows to `now_ms`. After the clock steps back, earlier rows count again.
+    pub(super) fn follow_clock(&mut self, connection: &Connection, now_ms: u64) -> Result<()> {
+        let first_minute = compute_first_minute(now_ms);
+        if first_minute > self.first_minute {
+            self.windows.values_mut().for_each(|window| window.remove_minutes_before(first_minute));
+        } else if first_minute < self.first_minute {
+            let mut statement =
+                connection.prepare("SELECT * FROM spending WHERE minute >= ? AND minute < ?")?;
+            let mut rows = statement.query([first_minute as i64, self.first_minute as i64])?;
+            while let Some(row) = rows.next()? {
+                let totals = Totals::parse_columns(Totals::from_row(row)?)?;
+                self.add_totals(
+                    row.get("version_id")?,
+                    row.get::<_, i64>("minute")? as u64,
+                    &totals,
+                );
             }
         }
-        Ok(Self(windows))
+        self.first_minute = first_minute;
+        Ok(())
+    }
+
+    fn add_totals(&mut self, version_id: VersionId, minute: u64, totals: &Totals) {
+        for index in self.versions.get_rule_indexes(version_id) {
+            self.windows.entry(*index).or_default().add_totals(minute, totals);
+        }
+    }
+
+    /// Returns the part of `charges` that counts for the rule at `index`.
+    fn sum_charges(&self, charges: &[Charge], index: usize) -> Totals {
+        let counts =
+            |charge: &&Charge| self.versions.get_rule_indexes(charge.version_id).contains(&index);
+        charges
+            .iter()
+            .filter(counts)
+            .fold(Totals::default(), |sum, charge| sum.add_totals(&charge.totals))
     }
 
     /// Returns how many approvals `assessment` needs, or which daily limit it exceeds.
+    ///
+    /// `charges` are those of its earlier requests.
     pub(super) fn check_limits(
-        &mut self,
+        &self,
         rules: &Rules,
         assessment: &Assessment,
-        now_ms: u64,
+        charges: &[Charge],
     ) -> Result<usize, String> {
         let mut max_threshold = 0;
         for (index, amount) in &assessment.amounts {
-            let (rule, spent) = (&rules.rules[*index], self.0[*index].compute_sum(now_ms));
+            let sum = self.windows.get(index).map(|window| window.sum).unwrap_or_default();
+            let (rule, spent) =
+                (&rules.rules[*index], sum.subtract_totals(&self.sum_charges(charges, *index)));
             let exceeds =
                 |spent: U256, value, limit| spent.checked_add(value).is_none_or(|sum| sum > limit);
             let check_limit = |subject: &str, spent, value, limit, decimals| {
@@ -146,48 +197,47 @@ impl Spending {
         Ok(max_threshold)
     }
 
-    pub(super) fn add_transaction(
-        &mut self,
-        connection: &Connection,
+    /// Returns what `assessment` needs of each rule beyond `charges`.
+    pub(super) fn list_new_charges(
+        &self,
         rules: &Rules,
         assessment: &Assessment,
-        is_approved: bool,
-        now_ms: u64,
-    ) -> Result<()> {
-        let minute = now_ms / MINUTE_MS;
-        for (index, amount) in &assessment.amounts {
-            let rule = &rules.rules[*index];
-            let Some(subject) = rule.as_payment().map(|rule| rule.format_subject()) else {
-                continue;
-            };
+        charges: &[Charge],
+        vote_count: usize,
+        time_ms: u64,
+    ) -> Vec<Charge> {
+        let build_charge = |(index, amount): (&usize, &U256)| {
+            let version_id = *self.versions.current_ids.get(index)?;
+            // Votes that satisfy another rule of the transaction do not approve this rule's amount.
+            let approval = rules.rules[*index].approval.as_ref();
+            let is_approved = approval.is_some_and(|rule| vote_count >= rule.threshold);
             let unapproved_amount = if is_approved { U256::ZERO } else { *amount };
             let totals = Totals { amount: *amount, unapproved_amount, fee: assessment.fee };
-            self.0[*index].add_totals(minute, &totals);
-            let stored = connection
-                .prepare_cached(
-                    "SELECT * FROM spending WHERE minute = ? AND rule = ? AND subject = ?",
-                )?
-                .query_row(params![minute as i64, rule.name, subject], Totals::from_row)
-                .optional()?;
-            let sum = totals
-                .add_totals(&stored.map(Totals::parse_columns).transpose()?.unwrap_or_default());
-            let [amount, unapproved_amount, fee] =
-                [sum.amount, sum.unapproved_amount, sum.fee].map(|value| value.to_string());
-            (connection.prepare_cached("REPLACE INTO spending VALUES (?, ?, ?, ?, ?, ?)")?)
-                .execute(params![
-                    minute as i64,
-                    rule.name,
-                    subject,
-                    amount,
-                    unapproved_amount,
-                    fee
-                ])?;
-        }
-        Ok(())
+            let totals = totals.subtract_totals(&self.sum_charges(charges, *index));
+            (totals != Totals::default()).then_some(Charge { version_id, time_ms, totals })
+        };
+        assessment.amounts.iter().filter_map(build_charge).collect()
     }
 
-    pub(super) fn delete_rows_before(connection: &Connection, cutoff_ms: i64) -> Result<()> {
-        let mut statement = connection.prepare_cached("DELETE FROM spending WHERE minute < ?")?;
-        Ok(statement.execute([cutoff_ms / MINUTE_MS as i64]).map(drop)?)
+    pub(super) fn add_charge(
+        &mut self,
+        connection: &Connection,
+        Charge { version_id, time_ms, totals }: &Charge,
+        uptime_ms: i64,
+    ) -> Result<()> {
+        let minute = time_ms / MINUTE_MS;
+        self.add_totals(*version_id, minute, totals);
+        let stored = connection
+            .prepare_cached("SELECT * FROM spending WHERE minute = ? AND version_id = ?")?
+            .query_row(params![minute as i64, version_id], Totals::from_row)
+            .optional()?;
+        let sum =
+            totals.add_totals(&stored.map(Totals::parse_columns).transpose()?.unwrap_or_default());
+        let [amount, unapproved_amount, fee] =
+            [sum.amount, sum.unapproved_amount, sum.fee].map(|value| value.to_string());
+        (connection.prepare_cached("REPLACE INTO spending VALUES (?, ?, ?, ?, ?, ?)")?).execute(
+            params![minute as i64, version_id, amount, unapproved_amount, fee, uptime_ms],
+        )?;
+        Ok(())
     }
 }

@@ -83,6 +83,11 @@ impl Recipients {
         self.allows_any || self.listed.contains_key(recipient)
     }
 
+    /// Returns `None` if any recipient is allowed.
+    pub(crate) fn list_recipients(&self) -> Option<impl Iterator<Item = &Vec<u8>>> {
+        (!self.allows_any).then(|| self.listed.keys())
+    }
+
     pub(crate) fn describe_recipient(&self, recipient: &[u8]) -> String {
         let address = format_recipient(self.chain, self.network, recipient);
         match (self.listed.get(recipient), &self.mint) {

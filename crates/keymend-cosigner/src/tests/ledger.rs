@@ -12,11 +12,11 @@ use crate::approval::ApprovalOperation;
 use crate::assessment::Assessment;
 use crate::ledger::LedgerHandle;
 
-const MINUTE_MS: u64 = 60_000;
-const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
+pub(super) const MINUTE_MS: u64 = 60_000;
+pub(super) const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
 /// The last millisecond of a minute.
-const START_MS: u64 = 20_000 * DAY_MS - 1;
-const APPROVAL: &str = "approval = { threshold = 2, above = 3, above_per_day = 5 }";
+pub(super) const START_MS: u64 = 20_000 * DAY_MS - 1;
+pub(super) const APPROVAL: &str = "approval = { threshold = 2, above = 3, above_per_day = 5 }";
 
 pub(super) struct TestLedger {
     pub(super) ledger: Ledger,
@@ -30,30 +30,53 @@ impl TestLedger {
         Self::open(directory, rules, START_MS)
     }
 
-    fn open(directory: TempDir, rules: &str, now_ms: u64) -> Self {
+    pub(super) fn open(directory: TempDir, rules: &str, now_ms: u64) -> Self {
         let ledger =
             Ledger::open_file(&directory.path().join("ledger"), parse_rules(rules), now_ms);
         Self { ledger: ledger.unwrap(), directory }
     }
 
-    fn restart(self, rules: &str, now_ms: u64) -> Self {
+    pub(super) fn open_fixture(name: &str, rules: &str, now_ms: u64) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures").join(name);
+        fs::copy(&fixture, directory.path().join("ledger")).unwrap();
+        if let Ok(log) = fs::read(fixture.with_extension("sqlite-wal")) {
+            fs::write(directory.path().join("ledger-wal"), log).unwrap();
+        }
+        Self::open(directory, rules, now_ms)
+    }
+
+    pub(super) fn restart(self, rules: &str, now_ms: u64) -> Self {
         drop(self.ledger);
         Self::open(self.directory, rules, now_ms)
     }
 
-    fn assess_transfer(&self, nonce: u64, ether: u64) -> Assessment {
+    pub(super) fn assess_transfer(&self, nonce: u64, ether: u64) -> Assessment {
         let (keys, plan) = ([describe_key("wallets")], plan_transfer(nonce, ether));
         self.ledger.get_rules().assess_plan(get_public_key(CLIENT), &keys, &plan).unwrap()
     }
 
+    pub(super) fn assess_transaction(
+        &self,
+        client: u8,
+        keys: &[AccountKey],
+        transaction: &Transaction,
+    ) -> Assessment {
+        let plan = SigningPlan::new(keys, transaction).unwrap();
+        self.ledger.get_rules().assess_plan(get_public_key(client), keys, &plan).unwrap()
+    }
+
     /// Returns `ok` or the code of the refusal.
-    fn request_transfer(&mut self, nonce: u64, ether: u64, now_ms: u64) -> String {
-        let assessment = self.assess_transfer(nonce, ether);
-        let decision = self.ledger.authorize_transaction(&assessment, now_ms).unwrap();
+    pub(super) fn request_transfer(&mut self, nonce: u64, ether: u64, now_ms: u64) -> String {
+        self.request_assessment(&self.assess_transfer(nonce, ether), now_ms)
+    }
+
+    pub(super) fn request_assessment(&mut self, assessment: &Assessment, now_ms: u64) -> String {
+        let decision = self.ledger.authorize_transaction(assessment, now_ms).unwrap();
         decision.map_or_else(|error| error.get_code(), |()| "ok".into())
     }
 
-    fn approve_transfer(&self, approver: u8, nonce: u64, ether: u64) {
+    pub(super) fn approve_transfer(&self, approver: u8, nonce: u64, ether: u64) {
         let approval_id = self.assess_transfer(nonce, ether).summary.compute_approval_id();
         let operation = ApprovalOperation::Approve(approval_id);
         self.ledger
@@ -137,6 +160,7 @@ fn rows_are_deleted_only_after_7_days() {
     assert_eq!(ledger.request_transfer(0, 10, START_MS), "ok");
     // After the clock steps back to `START_MS`, a remaining row counts again.
     for (now_ms, expected) in [(START_MS + 7 * DAY_MS, "denied"), (START_MS + 8 * DAY_MS, "ok")] {
+        ledger.ledger.start_uptime_ms += now_ms - START_MS;
         ledger.ledger.delete_old_rows(1, now_ms).unwrap();
         ledger = ledger.restart(&format_rules(), START_MS);
         assert_eq!(ledger.request_transfer(1, 1, START_MS), expected);
@@ -177,7 +201,7 @@ async fn decision_is_released_only_after_its_group_is_committed() {
 
     assert_eq!(first.await, Ok(()));
     assert!(matches!(transfer.await, Err(Error::CosignerUnavailable(_))));
-    assert_eq!(error.await.unwrap().to_string(), "the disk is full");
+    assert_eq!(error.await.unwrap().unwrap_err().to_string(), "the disk is full");
     assert!(handle.commit_decision(|_, _| Ok(Ok(()))).await.is_err());
     assert_eq!(
         TestLedger::open(directory, &format_rules(), START_MS).request_transfer(1, 10, START_MS),
@@ -188,15 +212,130 @@ async fn decision_is_released_only_after_its_group_is_committed() {
 /// Its writer signed 3 ether with nonce 0, and Alice approved 4 ether with nonce 1, at `START_MS`.
 #[test]
 fn ledger_of_format_1_keeps_its_totals_and_votes() {
-    let directory = tempfile::tempdir().unwrap();
-    let fixture =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures/cosigner-ledger-1.sqlite");
-    fs::copy(fixture, directory.path().join("ledger")).unwrap();
-    let mut ledger = TestLedger::open(directory, &(format_rules() + APPROVAL), START_MS);
+    let mut ledger = TestLedger::open_fixture(
+        "cosigner-ledger-1.sqlite",
+        &(format_rules() + APPROVAL),
+        START_MS,
+    );
     ledger.approve_transfer(BOB, 1, 4);
     for (nonce, ether, expected) in
         [(0, 3, "ok"), (1, 4, "ok"), (2, 3, "approval_pending"), (2, 4, "denied")]
     {
         assert_eq!(ledger.request_transfer(nonce, ether, START_MS), expected, "nonce {nonce}");
+    }
+}
+
+#[test]
+fn clock_that_was_ahead_lowers_no_sum() {
+    for (offset_ms, is_restarted) in
+        [(DAY_MS + MINUTE_MS, false), (DAY_MS + MINUTE_MS, true), (30 * DAY_MS, false)]
+    {
+        let mut ledger = TestLedger::create(&format_rules());
+        assert_eq!(ledger.request_transfer(0, 10, START_MS), "ok");
+        if is_restarted {
+            ledger = ledger.restart(&format_rules(), START_MS + offset_ms);
+        }
+        ledger.ledger.delete_old_rows(10, START_MS + offset_ms).unwrap();
+        // The nodes accept this co-signature only at the time of the wrong clock.
+        assert_eq!(ledger.request_transfer(1, 4, START_MS + offset_ms), "ok");
+        for nonce in [1, 2] {
+            assert_eq!(
+                ledger.request_transfer(nonce, 4, START_MS),
+                "denied",
+                "{offset_ms} {nonce}"
+            );
+        }
+    }
+}
+
+/// Returns rules of 10 ether per day, each with its name and the last digits of its recipients.
+fn format_tiers(tiers: &[(&str, &[&str])]) -> String {
+    let text = format_rules();
+    let (head, rule) = text.split_at(text.find("[[rule]]").unwrap());
+    tiers.iter().fold(head.into(), |text, (name, recipients)| {
+        let addresses: Vec<_> =
+            recipients.iter().map(|digits| format!("0x{digits:0>40}")).collect();
+        text + &rule.replace("ether", name).replace(RECIPIENT, &addresses.join("\", \""))
+    })
+}
+
+#[test]
+fn amounts_follow_their_recipient_through_an_edit() {
+    for tiers in [
+        &[("a", &["1"][..]), ("b", &["dead"])][..],
+        &[("a", &["2"]), ("c", &["1", "dead"])],
+        &[("b", &["dead", "2", "3"]), ("a", &["dead", "2", "4"])],
+        &[("a", &["dead", "2", "3"])],
+    ] {
+        let mut ledger = TestLedger::create(&format_tiers(&[("a", &["dead", "2"]), ("c", &["1"])]));
+        assert_eq!(ledger.request_transfer(0, 6, START_MS), "ok");
+        for _ in 0..2 {
+            ledger = ledger.restart(&format_tiers(tiers), START_MS);
+            for (nonce, ether, expected) in [(1, 5, "denied"), (0, 6, "ok"), (1, 4, "ok")] {
+                assert_eq!(ledger.request_transfer(nonce, ether, START_MS), expected, "{tiers:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn edit_of_recipients_charges_no_unrelated_rule() {
+    for recipients in [&["dead", "2", "3"][..], &["2"]] {
+        let mut ledger = TestLedger::create(&format_tiers(&[("a", &["dead", "2"]), ("b", &["1"])]));
+        assert_eq!(ledger.request_transfer(0, 10, START_MS), "ok");
+        let mut ledger =
+            ledger.restart(&format_tiers(&[("a", recipients), ("b", &["1"])]), START_MS);
+        let fields = json!({ "chainId": 1, "nonce": 1, "to": format!("0x{:040}", 1), "value": 1, "gas": 1, "gasPrice": 1 });
+        let transfer =
+            Transaction::from_json(TransactionFormat::EthereumTransaction, fields).unwrap();
+        let assessment = ledger.assess_transaction(CLIENT, &[describe_key("wallets")], &transfer);
+        assert_eq!(ledger.request_assessment(&assessment, START_MS), "ok");
+    }
+}
+
+#[tokio::test]
+async fn main_file_is_complete_or_refused() {
+    let test_ledger = TestLedger::create(&format_rules());
+    let assessments: Vec<_> = (0..500).map(|nonce| test_ledger.assess_transfer(nonce, 0)).collect();
+    let last_assessment = test_ledger.assess_transfer(0, 10);
+    let TestLedger { ledger, directory } = test_ledger;
+    let (handle, result) = LedgerHandle::start_thread(ledger).unwrap();
+    // Reading the main file releases this process's locks, which only other processes would notice.
+    let copy_files = |names: &[&str]| {
+        let copy = tempfile::tempdir().unwrap();
+        for name in names {
+            fs::copy(directory.path().join(name), copy.path().join(name)).unwrap();
+        }
+        copy
+    };
+    let initial_length = fs::metadata(directory.path().join("ledger")).unwrap().len();
+    for assessment in assessments.into_iter().chain([last_assessment]) {
+        let decide = move |ledger: &mut Ledger, _| {
+            ledger.authorize_transaction(&assessment, get_unix_time_ms())
+        };
+        handle.commit_decision(decide).await.unwrap();
+    }
+    // The second group cannot start a checkpoint, and follows the end of any earlier one.
+    for _ in 0..2 {
+        handle.commit_decision(|_, _| Ok(Ok(()))).await.unwrap();
+    }
+    let incomplete = copy_files(&["ledger"]);
+    let path = incomplete.path().join("ledger");
+    assert!(fs::metadata(&path).unwrap().len() > initial_length, "no checkpoint has run");
+    for _ in 0..2 {
+        let error = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
+        assert!(format!("{error:#}").contains("ledger-wal"), "{error:#}");
+    }
+    let (killed, inspected) =
+        (copy_files(&["ledger", "ledger-wal"]), copy_files(&["ledger", "ledger-wal"]));
+    let reader = rusqlite::Connection::open(inspected.path().join("ledger")).unwrap();
+    reader.query_row("SELECT count(*) FROM transactions", [], |_| Ok(())).unwrap();
+    drop(reader);
+    handle.request_close().await;
+    result.await.unwrap().unwrap();
+    assert!(!directory.path().join("ledger-wal").exists());
+    for copy in [killed, inspected, copy_files(&["ledger"])] {
+        let mut ledger = TestLedger::open(copy, &format_rules(), get_unix_time_ms());
+        assert_eq!(ledger.request_transfer(1, 1, get_unix_time_ms()), "denied");
     }
 }

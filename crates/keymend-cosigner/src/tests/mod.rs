@@ -1,5 +1,6 @@
 //! Tests without a cluster. `tests/withdrawals` checks each chain's effects with that chain's libraries.
 
+mod identity;
 mod ledger;
 mod requests;
 mod rules;
@@ -88,4 +89,57 @@ fn prepare_batch(arguments: Vec<SignArguments>) -> PreparedBatch {
     let items = arguments.into_iter().map(build_item).collect();
     PreparedBatch::new(CLUSTER_ID, get_public_key(CLIENT), get_unix_time_ms() + 240_000, items)
         .unwrap()
+}
+
+/// Returns a rule that allows 10 SOL per day, with the further `lines`.
+fn format_solana_rule(name: &str, lines: &str) -> String {
+    format!(
+        r#"
+[[rule]]
+name = "{name}"
+namespace = "wallets"
+chain = "solana"
+asset = "native"
+recipients = ["{}"]
+max_amount_per_day = 10
+max_fee = "0.01"
+max_fee_per_day = "1"
+{lines}
+"#,
+        solana_address::Address::from([7; 32])
+    )
+}
+
+/// Returns two children of the key whose public key is the generator of Ed25519.
+fn describe_solana_keys() -> [AccountKey; 2] {
+    let public_key = curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED.to_bytes();
+    let descriptor = KeyDescriptor {
+        scheme: Scheme::Ed25519,
+        public_key: PointBytes::from_ed25519(&public_key),
+        ..describe_key("wallets").descriptor
+    };
+    let key_id = descriptor.compute_key_id(CLUSTER_ID, Seed([0; 16]));
+    [0, 1].map(|index| AccountKey {
+        account: keymend_wallet::Account { key_id, derivation_path: vec![index] },
+        descriptor: descriptor.clone(),
+    })
+}
+
+fn build_solana_transfer(blockhash: u8, sol: u64) -> Transaction {
+    build_solana_transfers(blockhash, &[(7, sol)])
+}
+
+/// The first of [`describe_solana_keys`] pays the fee. The second pays each recipient, 7 or 8.
+fn build_solana_transfers(blockhash: u8, transfers: &[(u8, u64)]) -> Transaction {
+    let mut bytes = [&[2][..], &[0; 128], &[2, 0, 1, 5]].concat();
+    for key in describe_solana_keys() {
+        bytes.extend(key.derive_public_key().unwrap());
+    }
+    bytes.extend([[7; 32], [8; 32], [0; 32], [blockhash; 32]].as_flattened());
+    bytes.push(transfers.len() as u8);
+    for (recipient, sol) in transfers {
+        bytes.extend([4, 2, 1, recipient - 5, 12, 2, 0, 0, 0]);
+        bytes.extend((sol * 1_000_000_000).to_le_bytes());
+    }
+    Transaction::Solana(bytes.into())
 }

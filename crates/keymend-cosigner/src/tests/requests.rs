@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use keymend_api::parse_cosignatures;
 use keymend_client::build_cosigner_request_message;
-use keymend_http::bind_listener;
+use keymend_http::{StopToken, bind_listener};
 use keymend_wallet::cosigning::{
     COSIGN_ROUTE, CosignRequest, CosignResponse, Credential, call_cosigner,
 };
@@ -51,7 +51,9 @@ async fn only_a_listed_client_with_its_own_body_is_answered() {
     let TestLedger { ledger, directory: _directory } = TestLedger::create(&format_rules());
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
     let endpoint: Endpoint = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
-    tokio::spawn(Cosigner::new(create_key(9), ledger).unwrap().serve_connections(listener));
+    tokio::spawn(
+        Cosigner::new(create_key(9), ledger).unwrap().serve_connections(listener, StopToken::new()),
+    );
     let batch = prepare_batch(plan_transfer(0, 1).arguments);
     let body = encode_request(&batch, describe_key("wallets"));
     let send_body = async |claimed_seed, signing_seed, signed_body: &[u8]| {

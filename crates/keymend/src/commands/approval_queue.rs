@@ -9,7 +9,8 @@ use keymend_admin::text::format_timestamp;
 use keymend_admin::{OperatorKey, get_unix_time_ms};
 use keymend_client::build_cosigner_request_message;
 use keymend_cosigner::approval::{
-    APPROVALS_ROUTE, Approval, ApprovalId, ApprovalOperation, ApprovalRequest, SummaryLine,
+    APPROVALS_ROUTE, Approval, ApprovalId, ApprovalOperation, ApprovalRequest, ApprovalStatus,
+    SummaryLine,
 };
 use keymend_wallet::Endpoint;
 use keymend_wallet::cosigning::{Credential, call_cosigner};
@@ -110,6 +111,19 @@ impl Command {
             }
         };
         let approval = session.fetch_approval(approval_id, operation).await?;
+        if let ApprovalOperation::Reject(_) = operation {
+            ensure!(
+                approval.status == ApprovalStatus::Rejected,
+                Failure::Refused(format!("the answer does not reject approval_id {approval_id}"))
+            );
+            if approval.was_signed {
+                context.output.print_note(
+                    "The transaction is already signed by the co-signer. The rejection denies later \
+                     requests, but a released co-signature stays valid for up to 5 minutes, and a \
+                     signature forever.",
+                );
+            }
+        }
         context.output.print_result(&approval, describe_approval(&approval))
     }
 }
@@ -174,7 +188,12 @@ fn describe_approval(approval: &Approval) -> String {
         ("approved_by", format_list(&approval.approved_by)),
     ];
     fields.extend(approval.rejected_by.clone().map(|name| ("rejected_by", name)));
-    fields.push(("expires_at", format_timestamp(approval.expires_at_ms)));
+    if approval.was_signed && approval.status != ApprovalStatus::Signed {
+        fields.push(("was_signed", "yes, for an earlier request".into()));
+    }
+    if approval.rejected_by.is_none() {
+        fields.push(("expires_at", format_timestamp(approval.expires_at_ms)));
+    }
     fields.push(("client", const_hex::encode(summary.client.0)));
     fields.extend(summary.key_ids.iter().map(|key_id| ("key_id", key_id.to_string())));
     fields.extend(summary.chain.clone().map(|chain| ("chain", chain)));

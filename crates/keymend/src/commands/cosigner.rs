@@ -96,7 +96,7 @@ impl ServeArguments {
             bail!("--cosigner-key {key_path:?} names a signing command; expected a private key");
         };
         let path = self.ledger.unwrap_or_else(|| self.rules.with_file_name("ledger.sqlite"));
-        context.run_server(async {
+        context.run_graceful_server(async |stop| {
             let listener = bind_listener(self.listen).with_context(|| format!("--listen {}", self.listen))?;
             if self.create_ledger {
                 Ledger::create_file(&path).context("--create-ledger")?;
@@ -113,7 +113,7 @@ impl ServeArguments {
                 &json!({ "cosigner_url": url, "public_key": public_key }),
                 format_args!("Co-signing as {public_key} at {url}"),
             )?;
-            Err(cosigner.serve_connections(listener).await)
+            cosigner.serve_connections(listener, stop).await
         })
     }
 }

@@ -1,0 +1,47 @@
+//! Moves the write-ahead log into the main file, and detects a main file that has lost its log.
+//!
+//! Each checkpoint copies `is_complete = 0`, and the next commit sets it to 1 in the log. So a reader
+//! sees 1 with the log, and 0 without it. Only a close, also that of `sqlite3`, copies the 1.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use rusqlite::Connection;
+
+/// The default of SQLite's own checkpoints.
+const MAX_LOG_PAGE_COUNT: i64 = 1000;
+
+/// Returns the path of the log of `path` if it is missing or empty. Opening `path` creates it.
+pub(super) fn find_missing_log(path: &Path) -> Result<Option<PathBuf>> {
+    let mut log_path = fs::canonicalize(path)?.into_os_string();
+    log_path.push("-wal");
+    let has_log = fs::metadata(&log_path).is_ok_and(|metadata| metadata.len() > 0);
+    Ok((!has_log).then(|| log_path.into()))
+}
+
+/// Fails unless the main file has all commits without `log_path`.
+pub(super) fn check_completeness(connection: &Connection, log_path: &Path) -> Result<()> {
+    ensure!(
+        connection.query_row("SELECT is_complete FROM state", [], |row| row.get::<_, bool>(0))?,
+        "it was not closed, and {log_path:?} with its latest amounts and rejections is missing; put \
+         that file back"
+    );
+    Ok(())
+}
+
+pub(super) fn is_log_full(connection: &Connection) -> Result<bool> {
+    let page_count: i64 =
+        connection.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
+    Ok(page_count >= MAX_LOG_PAGE_COUNT)
+}
+
+/// Must be the last commit before [`finish_checkpoint`], or a part of it.
+pub(super) fn prepare_checkpoint(connection: &Connection) -> Result<()> {
+    Ok(connection.execute_batch("UPDATE state SET is_complete = 0")?)
+}
+
+pub(super) fn finish_checkpoint(connection: &Connection) -> Result<()> {
+    Ok(connection
+        .execute_batch("PRAGMA wal_checkpoint(PASSIVE); UPDATE state SET is_complete = 1")?)
+}
