@@ -31,6 +31,9 @@ Rule 4 is in the keyring, so inventories, listings, moves, holder counts and gua
 
 ## Limits
 
+Later fixes changed the first limit and rule 1: [whose votes count](bugs/non-holders-certified-an-erasure.md), [the holders' own count of the period](bugs/erasure-without-a-waiting-period.md),
+and [a cancellation after `key destroy`](bugs/cancellation-was-refused-while-the-shares-existed.md).
+
 - A certificate of any known layout counts, and so do fenced incarnations, as in a settle certificate. Three stolen keys of one retired holder set can therefore suspend a key that the operators
   have destroyed, while a cancellation is under way. They erase nothing.
 - A key that 0.2.0-alpha.3 erased gets its certificate once all its holders run the new release together. Until then, a restored share of it beside a dead holder looks like a lost key.
