@@ -38,6 +38,8 @@ pub(crate) enum Event {
     VersionSettled(Arc<KeyRecord>),
     /// `sender`, which can be this node, has a reason to think that this node's entry is outdated.
     KeySuspected { sender: NodeId, key_id: KeyId },
+    /// L4: no inventory covers this stored key, so only a query shows a change.
+    RecheckDue(KeyId),
     /// T7: an erasure certificate of the key has come into force.
     KeyErased(KeyId),
     /// The reconciler has learned something about a key.

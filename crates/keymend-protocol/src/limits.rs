@@ -28,6 +28,8 @@ pub struct Limits {
     pub recovery_window: usize,
     /// Recovery tasks that start in one slice of about 1 ms.
     pub started_tasks_per_slice: usize,
+    /// Rounds per second for the lost, abandoned and other keys of which nothing indicates a change.
+    pub rechecks_per_second: u32,
     /// Listed tasks that one slice examines.
     pub promoted_tasks_per_slice: usize,
     /// Keys with a stalled version that one tick takes up.
@@ -130,6 +132,7 @@ impl Default for Limits {
             suggested_tasks_per_peer: 2048,
             recovery_window: 1536,
             started_tasks_per_slice: 192,
+            rechecks_per_second: 1000,
             promoted_tasks_per_slice: 1536,
             stalled_keys_per_tick: 512,
             range_keys: 512,

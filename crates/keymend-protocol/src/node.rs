@@ -536,6 +536,7 @@ impl Node {
             Event::KeySuspected { sender, key_id } => {
                 reconciler.check_key_for(context, sender, key_id)
             }
+            Event::RecheckDue(key_id) => reconciler.recheck_key(context, key_id),
             Event::RequestAuthorized(authorized) => self.serve_authorized_request(*authorized),
             Event::VersionSettled(record) => {
                 self.catalog.announce_version(&record);

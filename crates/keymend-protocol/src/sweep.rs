@@ -189,9 +189,13 @@ impl Sweep {
         };
         if context.needs_move(&settled.record) {
             pass.counts.awaiting_move += 1;
-            // L4: the other holders in a retired layout may compare no inventories with this node.
-            if !self.active_layouts.contains(&settled.id.layout) {
-                context.emit_event(Event::KeySuspected { sender: context.id, key_id });
+            // L4: holders that no active layout has may compare no inventories with this node.
+            if context
+                .cluster
+                .get_active_layouts()
+                .all(|layout| is_misplaced(&settled.record, layout))
+            {
+                context.emit_event(Event::RecheckDue(key_id));
             }
             if !pass.is_queueing_moves {
                 return;

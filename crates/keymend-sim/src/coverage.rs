@@ -82,6 +82,8 @@ define_rare_states!(
     LayoutsCompeted,
     /// The operators retired a layout (L4).
     LayoutRetired,
+    /// A key whose record names a retired layout awaited a move, without any fault (R9).
+    RetiredRecordAwaitedMove,
     /// A proposal that another change had passed reached a node (T7).
     OutdatedProposalSubmitted,
     /// A holder erased a key, because its destruction reached every holder before the cancellation (T7).

@@ -1,10 +1,11 @@
 //! K3: what the other subsystems may conclude from the lack of a row.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Row;
-use crate::cluster::{Holders, has_quorum};
+use crate::cluster::{Holders, Placement, has_quorum};
 use crate::deal::get_key_range;
 use crate::{Context, Instant, KeyId, Seed};
 
@@ -54,16 +55,31 @@ impl Context {
 
     /// Returns whether this node should have a share of the version of `row`, or of a higher one.
     ///
-    /// After the retirement of its layout, that applies to the holders in the active ones.
+    /// After the retirement of its layout, that applies to the holders to which the retirement has
+    /// shown all keys to have moved. Those in a later layout only receive the key with its next move.
     pub(crate) fn is_responsible_for_row(&self, row: &Row) -> bool {
         let (layout_id, seed) = (row.rank.0, row.key_id.get_seed());
         match self.cluster.get_active_layouts().find(|layout| layout.get_id() == layout_id) {
             Some(layout) => layout.is_holder(seed, self.id),
             // T6: nobody holds the versions of an omitted layout for certain.
             None => {
-                self.cluster.get_layout(layout_id).is_some() && self.is_placed_here(&row.key_id)
+                self.cluster.get_layout(layout_id).is_some()
+                    && self.list_oldest_layouts().any(|layout| layout.is_holder(seed, self.id))
             }
         }
+    }
+
+    /// Returns the active layouts up to the target of the latest retirement. That is one layout,
+    /// unless two share a number or one has arrived after the retirement.
+    fn list_oldest_layouts(&self) -> impl Iterator<Item = &Arc<Placement>> {
+        let retired_id = self.cluster.get_retired_layouts().next().map(|layout| layout.get_id());
+        let active_ids = self.cluster.get_active_layouts().map(|layout| layout.get_id());
+        // The retirements of an earlier release name no target.
+        let next_id = active_ids.filter(|id| Some(*id) > retired_id).min();
+        let target_ids = self.cluster.get_retirement_targets().iter().map(|named| named.target);
+        let max_number = target_ids.chain(next_id).map(|id| id.number).max();
+        let layouts = self.cluster.get_active_layouts();
+        layouts.filter(move |layout| Some(layout.get_id().number) <= max_number)
     }
 
     /// Returns the holders of `seed` in each layout that has this node among them, until its round ends.

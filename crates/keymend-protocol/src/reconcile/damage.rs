@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Reconciler;
-use super::queue::Source;
+use super::queue::{Lane, Source};
 use crate::api::KeyState;
 use crate::health::is_key_unrecoverable;
 use crate::key::{KeyEntry, VersionId};
@@ -33,7 +33,7 @@ impl Reconciler {
         };
         if needs_query {
             if self.open_task(context, key_id, Source::Local) {
-                self.defer_task(context, key_id);
+                self.enqueue_task(context, key_id, Lane::Retry);
             }
             self.update_task(key_id, |task| task.has_damaged_record = true);
         }

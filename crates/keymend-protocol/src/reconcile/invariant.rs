@@ -1,6 +1,7 @@
 //! The invariants of the reconciler's tasks.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use super::Reconciler;
 use super::queue::TaskQueue;
@@ -19,10 +20,20 @@ impl Reconciler {
                 require_equal("the presence of a listed task in `listed`", is_indexed, true)?;
             }
         }
+        for (key_id, key) in self.suspensions.list_keys(Bound::Unbounded) {
+            *expected_counts.entry((key.get_state(), true)).or_default() += 1;
+            require_equal(
+                "whether a suspended key has a task",
+                self.tasks.contains_key(key_id),
+                false,
+            )?;
+        }
+        self.suspensions.check_invariants()?;
         let counts = self.get_task_counts().map(|(state, delays, count)| ((state, delays), count));
         require_equal("task_counts", counts.collect(), expected_counts)?;
         self.repairs.check_invariants(limits, self.list_working_keys())?;
-        self.queue.check_invariants(&expected_queue, limits, !self.listed.is_empty())
+        let has_unqueued_work = !self.listed.is_empty() || self.suspensions.is_scan_due();
+        self.queue.check_invariants(&expected_queue, limits, has_unqueued_work)
     }
 
     /// Returns the keys whose task may have a running repair.

@@ -179,6 +179,7 @@ impl Reconciler {
         higher
             .filter(|(other, _)| **other > version)
             .any(|(_, known)| known.certificate.get_stage() == Stage::Settled)
+            || self.suspensions.find_key(key_id).map(|key| key.version) > Some(version)
     }
 
     /// Returns whether this node has found `key_id` unrecoverable (R6).
@@ -196,6 +197,7 @@ impl Reconciler {
         old: Option<&PackedEntry>,
         new: &PackedEntry,
     ) {
+        self.record_suspended_entry(context, key_id, new);
         let removed =
             old.into_iter().flat_map(PackedEntry::list_committed).map(|version| (version, true));
         for (version, is_removed) in
@@ -220,6 +222,7 @@ impl Reconciler {
         let has_completed = self.claim_completion(context);
         self.report_ranges(context, true);
         self.update_task_order(context);
+        self.watch_suspended_keys(context);
         context.links.range_senders =
             self.range_pass.iter().flat_map(RangePass::list_awaited_helpers).collect();
         let (may_lack_keys, layout_tag) =

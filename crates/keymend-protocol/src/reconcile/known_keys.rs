@@ -53,14 +53,13 @@ impl Reconciler {
         start: Bound<KeyId>,
     ) -> impl Iterator<Item = KeyId> {
         let stored = context.keys.get_entries().range((start, Unbounded));
-        let mut stored = stored.map(|(key_id, _)| *key_id).peekable();
-        let mut tasks = self.tasks.range((start, Unbounded)).map(|(key_id, _)| *key_id).peekable();
-        std::iter::from_fn(move || {
-            let key_id = *stored.peek().into_iter().chain(tasks.peek()).min()?;
-            stored.next_if_eq(&key_id);
-            tasks.next_if_eq(&key_id);
-            Some(key_id)
-        })
+        merge_key_ids(stored.map(|(key_id, _)| *key_id), self.list_keys_with_tasks(start))
+    }
+
+    /// Returns the keys from `start` that have a task or are suspended, in ascending order.
+    pub(super) fn list_keys_with_tasks(&self, start: Bound<KeyId>) -> impl Iterator<Item = KeyId> {
+        let tasks = self.tasks.range((start, Unbounded)).map(|(key_id, _)| *key_id);
+        merge_key_ids(tasks, self.suspensions.list_keys(start).map(|(key_id, _)| *key_id))
     }
 
     /// Returns the highest settled version of `key_id`, if this node has found the key unrecoverable.
@@ -72,13 +71,14 @@ impl Reconciler {
     /// V2: returns whether this node stores nothing of a key that it must once have prepared, and has
     /// yet to repair. It may then have lost a settle certificate that only silent holders still have.
     pub(crate) fn may_have_lost_certificate(&self, context: &Context, key_id: &KeyId) -> bool {
-        self.tasks.get(key_id).is_some_and(|task| {
-            let is_holder = |known: &CertifiedRecord| known.record.holders.contains(&context.id);
+        let is_holder = |known: &CertifiedRecord| known.record.holders.contains(&context.id);
+        let has_gap = self.tasks.get(key_id).is_some_and(|task| {
             matches!(task.state, KeyState::Pending | KeyState::Blocked(_))
-                && context.keys.get_entry(key_id).is_none()
-                && !self.dropped_creations.contains(key_id)
                 && (task.has_listed_gap() || task.records.values().any(is_holder))
-        })
+        });
+        (has_gap || self.suspensions.find_key(key_id).is_some())
+            && context.keys.get_entry(key_id).is_none()
+            && !self.dropped_creations.contains(key_id)
     }
 
     /// Returns a key with `seed` that this node has found unrecoverable.
@@ -87,4 +87,18 @@ impl Reconciler {
             .take_while(|key_id| key_id.get_seed() == seed)
             .find(|key_id| self.is_unrecoverable(key_id))
     }
+}
+
+/// Returns the union of two ascending sequences.
+fn merge_key_ids(
+    first: impl Iterator<Item = KeyId>,
+    second: impl Iterator<Item = KeyId>,
+) -> impl Iterator<Item = KeyId> {
+    let (mut first, mut second) = (first.peekable(), second.peekable());
+    std::iter::from_fn(move || {
+        let key_id = *first.peek().into_iter().chain(second.peek()).min()?;
+        first.next_if_eq(&key_id);
+        second.next_if_eq(&key_id);
+        Some(key_id)
+    })
 }

@@ -7,7 +7,7 @@ use keymend_crypto::THRESHOLD;
 
 use super::Reconciler;
 use super::VersionList;
-use super::queue::Source;
+use super::queue::{Lane, Source};
 use super::task::{Phase, Task};
 use crate::api::KeyState;
 use crate::cluster::Holders;
@@ -18,7 +18,7 @@ use crate::{Context, KeyId, NodeId};
 /// How long a listed key waits for 3 equal listings before its holders are asked directly.
 const LISTING_WAIT: Duration = Duration::from_millis(150);
 /// P6: the limit of that wait while listings are outstanding, which a holder can prolong.
-const MAX_LISTING_WAIT: Duration = Duration::from_secs(3);
+pub(super) const MAX_LISTING_WAIT: Duration = Duration::from_secs(3);
 /// A listing without a certificate is refuted when this many other holders lack its version.
 const REFUTING_HOLDER_COUNT: usize = 2;
 /// After this many refuted listings, all listings of that incarnation count as refuted.
@@ -36,6 +36,17 @@ pub(super) struct InventoryClaim {
 }
 
 impl InventoryClaim {
+    /// Returns the listing of a `peer` that has only `version`.
+    pub(super) fn from_settled_version(peer: NodeId, version: VersionId, is_ahead: bool) -> Self {
+        Self {
+            peer,
+            highest_version: version,
+            is_sole_and_settled: true,
+            is_ahead,
+            is_refuted: false,
+        }
+    }
+
     fn get_sole_version(&self) -> Option<VersionId> {
         self.is_sole_and_settled.then_some(self.highest_version)
     }
@@ -108,6 +119,9 @@ impl Reconciler {
                 .is_some_and(|holders| holders.contains(&peer) && holders.contains(&context.id))
         });
         let Some(&(highest_version, _)) = versions.iter().max() else { return };
+        if self.record_suspended_listing(context, peer, key_id, &versions) {
+            return;
+        }
         // R7: a pending write can fail, and a key without a task counts as recovered.
         let entry = context.keys.get_entry(&key_id);
         let floor = entry.and_then(|entry| entry.get_floor());
@@ -150,10 +164,9 @@ impl Reconciler {
         let listing_count = task.listings.len();
         task.has_shown_versions &= !needs_round;
         task.is_outdated |= needs_round && task.phase.is_active();
-        let is_ready = match task.phase {
+        let is_ready = match &task.phase {
             Phase::Listed => task.find_unanimous_version().is_some(),
-            Phase::Backoff(_) => needs_round,
-            _ => false,
+            phase => needs_round && phase.is_waiting(),
         };
         self.update_task(key_id, |task| {
             task.is_settled |= is_settled;
@@ -165,11 +178,11 @@ impl Reconciler {
             self.confirm_task(key_id);
         }
         if is_ready {
-            self.enqueue_task(context, key_id, false);
+            self.enqueue_task(context, key_id, Lane::Repair);
         }
     }
 
-    fn select_version_holders(
+    pub(super) fn select_version_holders(
         &self,
         context: &Context,
         key_id: &KeyId,
@@ -192,7 +205,7 @@ impl Reconciler {
             if is_listed && self.is_awaiting_listings(context, &key_id) {
                 self.listed.push_back((now, key_id));
             } else if is_listed {
-                self.enqueue_task(context, key_id, false);
+                self.enqueue_task(context, key_id, Lane::Repair);
             }
         }
     }
@@ -272,7 +285,7 @@ impl Reconciler {
             };
             *self.refuted_listing_counts.entry(incarnation).or_default() += 1;
             if self.count_refuted_listings(context, peer) == MAX_REFUTED_LISTINGS {
-                for key_id in self.list_task_keys(KeyId::MIN).collect::<Vec<_>>() {
+                for key_id in self.tasks.keys().copied().collect::<Vec<_>>() {
                     self.mark_listing_refuted(key_id, peer);
                 }
             }

@@ -3,7 +3,8 @@
 //! One mechanism serves a blank disk, an old backup, a corrupt record and a missed message. Peers
 //! compare [`inventory`] digests and [`pull`] the keys where they differ. A [`listing`] opens a
 //! [`task`], which waits in the [`queue`]. Each [`round`] learns the holders' [`view`]s and
-//! [`decide`]s what to repair (R6). A blank node first repairs whole [`ranges`] of keys.
+//! [`decide`]s what to repair (R6). A blank node first repairs whole [`ranges`] of keys. A key that
+//! only waits for a silent holder is in [`suspension`].
 
 mod abandon;
 mod completeness;
@@ -29,6 +30,7 @@ mod rollback;
 mod round;
 mod rows;
 mod settled_shares;
+mod suspension;
 mod task;
 mod tracker;
 mod traffic;
@@ -37,6 +39,7 @@ mod view;
 mod wait;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use keymend_crypto::THRESHOLD;
@@ -111,7 +114,9 @@ impl ReconcileMessage {
 pub(crate) struct Reconciler {
     inventories: BTreeMap<NodeId, inventory::PeerInventory>,
     tasks: BTreeMap<KeyId, Box<task::Task>>,
-    /// The number of tasks by state, and by whether the key can delay a recovery.
+    /// No key is both here and in `tasks`. Outside this module, a suspended key has a task.
+    suspensions: suspension::Suspensions,
+    /// The number of tasks and suspended keys by state, and by whether the key can delay a recovery.
     task_counts: BTreeMap<(KeyState, bool), usize>,
     /// Tasks that wait for more listings, oldest first.
     listed: VecDeque<(Instant, KeyId)>,
@@ -185,7 +190,8 @@ impl Reconciler {
 
     /// Counts the keys without a task that are not yet `recovered`. During a pass, this is an estimate.
     pub(crate) fn count_pending_range_keys(&self, context: &Context) -> usize {
-        let known_count = context.keys.count_held() + self.tasks.len();
+        let known_count =
+            context.keys.count_held() + self.tasks.len() + self.suspensions.count_keys();
         let missing_count =
             self.estimate_key_count(context).unwrap_or(0).saturating_sub(known_count);
         missing_count + self.unreported_ranges.iter().map(Vec::len).sum::<usize>()
@@ -193,7 +199,7 @@ impl Reconciler {
 
     /// Returns the keys with a task, from `start`.
     pub(crate) fn list_task_keys(&self, start: KeyId) -> impl Iterator<Item = KeyId> {
-        self.tasks.range(start..).map(|(key_id, _)| *key_id)
+        self.list_keys_with_tasks(Bound::Included(start))
     }
 
     pub(crate) fn list_unsettled_keys(&self) -> impl Iterator<Item = &KeyId> {
@@ -209,7 +215,7 @@ impl Reconciler {
     }
 
     pub(crate) fn has_task(&self, key_id: &KeyId) -> bool {
-        self.tasks.contains_key(key_id)
+        self.tasks.contains_key(key_id) || self.suspensions.find_key(key_id).is_some()
     }
 
     /// Returns whether `key_id` has a task, or is absent while a pass over the ranges runs.
@@ -335,6 +341,9 @@ impl Reconciler {
 
     /// Returns this node's state for `key_id` (R6).
     pub(crate) fn get_key_state(&self, context: &Context, key_id: &KeyId) -> KeyState {
+        if let Some(key) = self.suspensions.find_key(key_id) {
+            return key.get_state();
+        }
         let entry = context.keys.get_entries().get(key_id);
         match self.tasks.get(key_id) {
             Some(task) => task.state,

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use keymend_crypto::HOLDER_COUNT;
 
-use super::task::Phase;
+use super::task::{Phase, Task};
 use super::{Reconciler, RecoveryTimer};
-use crate::api::{KeyState, WaitReason};
+use crate::api::{BlockReason, KeyState, WaitReason};
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::schedule::{RateLimiter, TimerId};
 use crate::{Context, Instant, KeyId, Limits, NodeId};
@@ -17,6 +17,10 @@ use crate::{Context, Instant, KeyId, Limits, NodeId};
 const SLICE_INTERVAL: Duration = Duration::from_millis(1);
 /// R9: the same while a pass only waits for helpers and expects no key, as on all nodes of a new cell.
 const IDLE_SLICE_INTERVAL: Duration = Duration::from_millis(50);
+/// The same while only rechecks are queued. Their rate permits a burst of this length.
+const RECHECK_SLICE_INTERVAL: Duration = Duration::from_millis(15);
+/// A task's first rounds often meet a change in progress, so their retries are urgent.
+pub(super) const URGENT_ROUND_COUNT: u32 = 3;
 
 /// S6: whose quotas a task counts against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,20 +32,57 @@ pub(super) enum Source {
     OtherCells,
 }
 
+/// Why a task is queued. P6: only the first two lanes go ahead, and no cause can refill them without end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lane {
+    /// Like [`Self::Repair`], and a request waits for the key.
+    Requested,
+    /// New evidence shows that the key can be repaired now.
+    Repair,
+    /// The round can repair the key, but a peer or a lasting fault can cause it without end. Oldest first.
+    Retry,
+    /// Nothing indicates another result than before. Oldest first, at `rechecks_per_second`, and in
+    /// turn with the retries.
+    Recheck,
+}
+
 /// The fewest live holders first, then the keys that requests are waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct QueuePosition {
-    /// Set for a task that [`Reconciler::defer_task`] queued. Those go last, oldest first.
+    /// Set for a retry or a recheck. Those go last, oldest first.
     deferred_at: Option<Instant>,
     live_holder_count: usize,
     is_unrequested: bool,
     key_id: KeyId,
+    pub(super) is_recheck: bool,
 }
 
 impl QueuePosition {
     /// P6: a deferred task keeps its position, because a peer can send requests without end.
     pub(super) fn can_be_prioritized(&self) -> bool {
         self.is_unrequested && self.deferred_at.is_none()
+    }
+}
+
+impl Task {
+    /// Returns the lane of a round that only a timer causes.
+    pub(super) fn select_retry_lane(&self, context: &Context) -> Lane {
+        let is_urgent = self.round_count <= URGENT_ROUND_COUNT;
+        match self.state {
+            KeyState::Unrecoverable => Lane::Recheck,
+            KeyState::Pending | KeyState::Recovered if is_urgent => Lane::Repair,
+            _ if is_urgent => Lane::Retry,
+            KeyState::Blocked(BlockReason::HolderUnreachable(holder))
+                if !context.is_reachable(holder) =>
+            {
+                Lane::Recheck
+            }
+            KeyState::Blocked(BlockReason::KeyUnattested)
+            | KeyState::Abandoned
+            | KeyState::Moved
+            | KeyState::Uncompared => Lane::Recheck,
+            _ => Lane::Retry,
+        }
     }
 }
 
@@ -58,6 +99,9 @@ pub(super) struct TaskQueue {
     /// The remote source whose task started last.
     last_remote_source: Option<Source>,
     pub(super) rate_limiter: RateLimiter,
+    recheck_limiter: RateLimiter,
+    /// Whether a recheck has started since the last retry.
+    is_retry_due: bool,
     /// The cell peers that were live at the last review of the order.
     live_peers: BTreeSet<NodeId>,
     /// The first task whose position may predate `live_peers`.
@@ -69,6 +113,14 @@ struct SourceTasks {
     task_count: usize,
     active_count: usize,
     queued: BTreeSet<QueuePosition>,
+    /// Only [`Source::Local`] has any.
+    rechecks: BTreeSet<QueuePosition>,
+}
+
+impl SourceTasks {
+    fn select_positions(&mut self, position: &QueuePosition) -> &mut BTreeSet<QueuePosition> {
+        if position.is_recheck { &mut self.rechecks } else { &mut self.queued }
+    }
 }
 
 impl TaskQueue {
@@ -83,7 +135,7 @@ impl TaskQueue {
         tasks.task_count += 1;
         tasks.active_count += usize::from(phase.is_active());
         if let Phase::Queued(position) = phase {
-            tasks.queued.insert(*position);
+            tasks.select_positions(position).insert(*position);
         }
     }
 
@@ -94,7 +146,7 @@ impl TaskQueue {
         tasks.task_count -= 1;
         tasks.active_count -= usize::from(phase.is_active());
         if let Phase::Queued(position) = phase {
-            tasks.queued.remove(position);
+            tasks.select_positions(position).remove(position);
         }
         if tasks.task_count == 0 {
             self.sources.remove(&source);
@@ -102,7 +154,7 @@ impl TaskQueue {
     }
 
     /// Returns the first queued task that the windows admit.
-    fn find_next_task(&mut self, window: usize) -> Option<QueuePosition> {
+    fn find_next_task(&mut self, context: &Context, window: usize) -> Option<QueuePosition> {
         // The part of the window for one remote source. Two corrupt peers cannot fill the whole.
         let source_window = window.div_ceil(4);
         // A full window refills from this count, so that the new tasks' requests share packets.
@@ -121,7 +173,17 @@ impl TaskQueue {
             .map(|(_, tasks)| tasks)
             .find(|tasks| tasks.active_count < source_window && !tasks.queued.is_empty())
             .filter(|_| remote_count <= 2 * source_window);
-        local.into_iter().chain(remote).filter_map(|tasks| tasks.queued.first()).min().copied()
+        let next = local.into_iter().chain(remote).filter_map(|tasks| tasks.queued.first()).min();
+        let recheck = local.and_then(|tasks| tasks.rechecks.first()).filter(|_| {
+            let rate = context.throttle_rate(context.limits.rechecks_per_second);
+            next.is_none_or(|next| next.deferred_at.is_some() && !self.is_retry_due)
+                && self.recheck_limiter.try_acquire(context.get_now(), rate).is_ok()
+        });
+        let next = *recheck.or(next)?;
+        if next.deferred_at.is_some() {
+            self.is_retry_due = next.is_recheck;
+        }
+        Some(next)
     }
 
     /// Compares the counts with those of `expected`, and checks that waiting tasks will start.
@@ -129,65 +191,48 @@ impl TaskQueue {
         &self,
         expected: &Self,
         limits: &Limits,
-        has_listed_tasks: bool,
+        has_unqueued_work: bool,
     ) -> InvariantResult {
         let wait_counts = self.wait_counts.iter().filter(|(_, count)| **count > 0);
         require_equal("wait_counts", wait_counts.collect(), Vec::from_iter(&expected.wait_counts))?;
         require_equal("the task queue", &self.sources, &expected.sources)?;
         let active_count = self.sources.values().map(|tasks| tasks.active_count).sum();
         require_at_most("the active task count", active_count, limits.recovery_window)?;
-        let is_stuck = (has_listed_tasks || self.has_queued_tasks()) && self.slice_timer.is_none();
+        let has_work = has_unqueued_work || self.has_queued_tasks() || self.has_rechecks();
+        let is_stuck = has_work && self.slice_timer.is_none();
         require_equal("whether tasks wait without a scheduled slice", is_stuck, false)
     }
 
+    /// Rechecks do not count.
     pub(super) fn has_queued_tasks(&self) -> bool {
         self.sources.values().any(|tasks| !tasks.queued.is_empty())
+    }
+
+    fn has_rechecks(&self) -> bool {
+        self.sources.get(&Source::Local).is_some_and(|tasks| !tasks.rechecks.is_empty())
     }
 }
 
 impl Reconciler {
-    pub(super) fn enqueue_task(
-        &mut self,
-        context: &mut Context,
-        key_id: KeyId,
-        is_requested: bool,
-    ) {
-        self.insert_task(context, key_id, is_requested, None);
-    }
-
-    /// P6: queues a task that a peer can cause without end, so that it starves no other task.
-    pub(super) fn defer_task(&mut self, context: &mut Context, key_id: KeyId) {
-        self.insert_task(context, key_id, false, Some(context.get_now()));
-    }
-
-    /// Queues a task whose backoff has ended. That of a blocked key is deferred.
-    pub(super) fn retry_task(&mut self, context: &mut Context, key_id: KeyId) {
-        match self.tasks.get(&key_id).map(|task| task.state) {
-            Some(KeyState::Blocked(_)) => self.defer_task(context, key_id),
-            _ => self.enqueue_task(context, key_id, false),
-        }
-    }
-
-    fn insert_task(
-        &mut self,
-        context: &mut Context,
-        key_id: KeyId,
-        is_requested: bool,
-        deferred_at: Option<Instant>,
-    ) {
-        let holders = context
-            .cluster
-            .get_newest_layout()
-            .map(|placement| placement.select_holders(key_id.get_seed()));
-        let is_live = |holder: &NodeId| self.is_holder_live(context, *holder);
+    pub(super) fn enqueue_task(&mut self, context: &mut Context, key_id: KeyId, lane: Lane) {
+        let Some(task) = self.tasks.get(&key_id) else { return };
         let position = QueuePosition {
-            deferred_at,
-            live_holder_count: holders.into_iter().flatten().filter(is_live).count(),
-            is_unrequested: !is_requested,
+            deferred_at: matches!(lane, Lane::Retry | Lane::Recheck).then(|| context.get_now()),
+            live_holder_count: self.count_live_holders(context, &key_id),
+            is_unrequested: lane != Lane::Requested,
             key_id,
+            // S6: the window of a remote source limits its tasks.
+            is_recheck: lane == Lane::Recheck && task.source == Source::Local,
         };
         self.set_task_phase(context, key_id, Phase::Queued(position));
-        self.schedule_task_slice(context);
+        let delay = if position.is_recheck { RECHECK_SLICE_INTERVAL } else { SLICE_INTERVAL };
+        self.schedule_slice_within(context, delay);
+    }
+
+    fn count_live_holders(&self, context: &Context, key_id: &KeyId) -> usize {
+        let newest = context.cluster.get_newest_layout();
+        let holders = newest.map(|placement| placement.select_holders(key_id.get_seed()));
+        holders.into_iter().flatten().filter(|holder| self.is_holder_live(context, *holder)).count()
     }
 
     fn is_holder_live(&self, context: &Context, holder: NodeId) -> bool {
@@ -214,8 +259,9 @@ impl Reconciler {
             })
             .collect();
         self.queue.next_reordered_key = tasks.next().map(|(key_id, _)| *key_id);
-        for QueuePosition { key_id, is_unrequested, deferred_at, .. } in positions {
-            self.insert_task(context, key_id, !is_unrequested, deferred_at);
+        for mut position in positions {
+            position.live_holder_count = self.count_live_holders(context, &position.key_id);
+            self.set_task_phase(context, position.key_id, Phase::Queued(position));
         }
     }
 
@@ -235,10 +281,11 @@ impl Reconciler {
 
     pub(super) fn start_task_slice(&mut self, context: &mut Context) {
         self.promote_listed_tasks(context);
+        self.continue_suspension_scan(context);
         self.reorder_task_slice(context);
         let window = self.traffic.get_window(context).min(context.limits.recovery_window);
         for _ in 0..context.limits.started_tasks_per_slice {
-            let next = self.queue.find_next_task(window);
+            let next = self.queue.find_next_task(context, window);
             let is_due = |next: &QueuePosition| {
                 next.live_holder_count < HOLDER_COUNT || !self.has_urgent_ranges()
             };
@@ -263,12 +310,19 @@ impl Reconciler {
         self.advance_range_pass(context);
         let has_unreviewed_ranges = self.continue_range_review(context);
         self.queue.slice_timer = None;
-        if has_unreviewed_ranges || self.queue.has_queued_tasks() || !self.listed.is_empty() {
+        if has_unreviewed_ranges
+            || self.queue.has_queued_tasks()
+            || !self.listed.is_empty()
+            || self.suspensions.is_scan_due()
+        {
             self.schedule_task_slice(context);
         } else if self.range_pass.as_ref().is_some_and(|pass| pass.has_started()) {
             let is_idle = self.estimate_key_count(context) == Some(0);
             let delay = if is_idle { IDLE_SLICE_INTERVAL } else { SLICE_INTERVAL };
             self.schedule_slice_within(context, delay);
+        }
+        if self.queue.has_rechecks() {
+            self.schedule_slice_within(context, RECHECK_SLICE_INTERVAL);
         }
     }
 }

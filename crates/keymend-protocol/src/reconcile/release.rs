@@ -132,6 +132,7 @@ impl Reconciler {
     /// Returns whether a holder has shown a settle certificate of `key_id`.
     pub(crate) fn has_seen_settlement(&self, key_id: &KeyId) -> bool {
         self.tasks.get(key_id).is_some_and(|task| task.has_settled_record())
+            || self.suspensions.find_key(key_id).is_some()
     }
 }
 

@@ -7,6 +7,7 @@ use rand::RngExt;
 
 use super::decide::{Decision, Outcome, RoundEvidence, classify_key};
 use super::follow_up::is_drained;
+use super::queue::{Lane, URGENT_ROUND_COUNT};
 use super::rollback::is_rollback;
 use super::task::{Phase, Task};
 use super::view::View;
@@ -280,7 +281,8 @@ impl Reconciler {
             block_reason,
             has_no_quorum,
             has_new_record: task.has_new_record,
-            is_first_round: task.round_count == 1,
+            // A resumed task has had earlier rounds.
+            is_first_round: task.round_count == 1 && !matches!(task.state, KeyState::Blocked(_)),
             has_heard_holders,
             awaited_holder,
         });
@@ -348,7 +350,9 @@ impl Reconciler {
             return self.close_task(key_id);
         }
         let Some(state) = state.filter(|_| !task.is_outdated) else {
-            return self.enqueue_task(context, key_id, false);
+            let is_urgent = task.round_count <= URGENT_ROUND_COUNT;
+            let lane = if is_urgent { Lane::Repair } else { Lane::Retry };
+            return self.enqueue_task(context, key_id, lane);
         };
         if state == KeyState::Recovered {
             task.was_recovered = true;
@@ -366,7 +370,9 @@ impl Reconciler {
             task.was_unrecoverable = state == KeyState::Unrecoverable;
         }
         let delay = match state {
-            KeyState::Abandoned | KeyState::Unrecoverable if task.round_count > 3 => {
+            KeyState::Abandoned | KeyState::Unrecoverable
+                if task.round_count > URGENT_ROUND_COUNT =>
+            {
                 UNRECOVERABLE_RETRY_DELAY
             }
             _ => (MIN_RETRY_DELAY * (1 << task.round_count.min(8))).min(MAX_RETRY_DELAY),
@@ -376,11 +382,14 @@ impl Reconciler {
         if !needs_retry {
             return self.close_task(key_id);
         }
-        self.start_task_backoff(context, key_id, delay);
+        if !self.suspend_task(context, key_id) {
+            self.start_task_backoff(context, key_id, delay);
+        }
     }
 
     /// T7: ends the task of `key_id`. One that awaits a repair or a write ends with that.
     pub(crate) fn end_task_of_erased_key(&mut self, context: &mut Context, key_id: KeyId) {
+        self.resume_task(context, key_id);
         let is_idle = |phase: &Phase| !phase.is_active() || matches!(phase, Phase::Querying(_));
         if context.is_key_erased(&key_id)
             && self.tasks.get(&key_id).is_some_and(|task| is_idle(&task.phase))
@@ -391,11 +400,11 @@ impl Reconciler {
 
     /// R11: queries about a version that only waits for a silent holder would fill a slow link.
     pub(super) fn end_task_backoff(&mut self, context: &mut Context, key_id: KeyId) {
-        if self.tasks.get(&key_id).is_some_and(|task| task.is_waiting_for_holder(context, &key_id))
-        {
+        let Some(task) = self.tasks.get(&key_id) else { return };
+        if task.is_waiting_for_holder(context, &key_id) {
             self.start_task_backoff(context, key_id, MAX_RETRY_DELAY);
         } else {
-            self.retry_task(context, key_id);
+            self.enqueue_task(context, key_id, task.select_retry_lane(context));
         }
     }
 

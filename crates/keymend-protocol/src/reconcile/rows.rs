@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use super::Reconciler;
-use super::queue::Source;
-use super::task::{Phase, Task};
+use super::queue::{Lane, Source};
+use super::task::Task;
 use crate::api::{BlockReason, KeyState};
 use crate::catalog::Row;
 use crate::cluster::has_quorum;
@@ -76,6 +76,7 @@ impl Reconciler {
         if entry.get_floor().is_some_and(|floor| !row.is_above(floor))
             || !is_row_relevant(context, &row, &entry)
             || context.is_key_destroyed(&key_id)
+            || self.suspensions.find_key(&key_id).is_some_and(|key| !row.is_above(key.version))
         {
             return;
         }
@@ -90,7 +91,10 @@ impl Reconciler {
         if row.rank.1 > context.time.unix_ms + MAX_VERSION_LEAD_MS {
             context.raise_alarm(Alarm::VersionAhead { key_id, version: row.rank.1 });
         }
-        let is_waiting = matches!(task.phase, Phase::Backoff(_));
+        // The row of a lost key's own record is no new evidence.
+        let is_waiting = task.phase.is_waiting();
+        let is_known_loss = task.state == KeyState::Unrecoverable
+            && task.records.keys().any(|version| !row.is_above(*version));
         self.confirm_task(key_id);
         self.update_task(key_id, |task| {
             (task.row, task.is_settled) = (Some(row), true);
@@ -104,7 +108,11 @@ impl Reconciler {
             }
         });
         if is_waiting {
-            self.enqueue_task(context, key_id, false);
+            self.enqueue_task(
+                context,
+                key_id,
+                if is_known_loss { Lane::Recheck } else { Lane::Repair },
+            );
         }
     }
 
@@ -139,7 +147,10 @@ impl Reconciler {
 
     /// Returns the row for which `key_id` has a task.
     pub(crate) fn find_row(&self, key_id: &KeyId) -> Option<Row> {
-        self.tasks.get(key_id)?.row
+        match self.suspensions.find_key(key_id) {
+            Some(key) => key.find_missing_row(*key_id),
+            None => self.tasks.get(key_id)?.row,
+        }
     }
 
     /// Returns whether this node is repairing keys that the catalog would only report again.

@@ -23,9 +23,9 @@ impl Reconciler {
 
     /// Returns the blocked keys whose highest settled version this node may lack.
     pub(crate) fn list_missing_shares(&self, context: &Context) -> impl Iterator<Item = &KeyId> {
-        (self.tasks.iter())
-            .filter(|(key_id, task)| task.is_blocked_without_share(context, key_id))
-            .map(|(key_id, _)| key_id)
+        let tasks = (self.tasks.iter())
+            .filter(|(key_id, task)| task.is_blocked_without_share(context, key_id));
+        self.suspensions.list_missing_shares().chain(tasks.map(|(key_id, _)| key_id))
     }
 
     /// R8: returns whether a key is unrecovered for another reason than that too few holders answer.
@@ -34,6 +34,7 @@ impl Reconciler {
             matches!(task.get_category(), (KeyState::Blocked(_), true)) && !task.has_shown_versions
         };
         self.has_pending_keys()
+            || self.suspensions.has_missing_shares()
             || (self.has_unrecovered_keys() && self.tasks.values().any(|task| has_gap(task)))
     }
 

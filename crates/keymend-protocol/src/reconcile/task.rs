@@ -3,7 +3,7 @@
 //! ```text
 //! listed -> queued -> querying -> repairing -> writing -> closed
 //!             ^  `-- 3 equal listings --^         |
-//!             `------------- backoff <------------'
+//!             `----- backoff, or suspended <------'
 //! ```
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use super::{Reconciler, Release};
 use keymend_crypto::THRESHOLD;
 
 use super::listing::InventoryClaim;
-use super::queue::{QueuePosition, Source};
+use super::queue::{Lane, QueuePosition, Source};
 use super::view::{Query, View};
 use crate::api::{BlockReason, KeyState, WaitReason};
 use crate::key::{CertifiedRecord, HeldVersion, Stage, VersionId};
@@ -94,6 +94,14 @@ impl Phase {
         !matches!(self, Self::Listed | Self::Queued(_) | Self::Backoff(_))
     }
 
+    /// Returns whether only time leads to the next round, so that new evidence must queue the task again.
+    pub(super) fn is_waiting(&self) -> bool {
+        match self {
+            Self::Queued(position) => position.is_recheck,
+            _ => matches!(self, Self::Backoff(_)),
+        }
+    }
+
     pub(super) fn get_wait_reason(&self) -> WaitReason {
         match self {
             Self::Listed => WaitReason::Inventories,
@@ -160,10 +168,21 @@ impl Reconciler {
 
     /// Like [`Self::check_key`], because of a message from `sender`.
     pub(crate) fn check_key_for(&mut self, context: &mut Context, sender: NodeId, key_id: KeyId) {
+        // A cell peer's inventory lists any news about a suspended key.
+        let is_cell_peer = context.links.get_cell_peers().contains(&sender);
+        if self.suspensions.find_key(&key_id).is_some() && is_cell_peer {
+            return;
+        }
+        self.resume_task(context, key_id);
+        let is_recheck =
+            |phase: &Phase| matches!(phase, Phase::Queued(position) if position.is_recheck);
+        if self.tasks.get(&key_id).is_some_and(|task| is_recheck(&task.phase)) {
+            return self.enqueue_task(context, key_id, Lane::Retry);
+        }
         let is_stored = context.keys.get_latest(&key_id).is_some();
         let source = if sender == context.id || is_stored {
             Source::Local
-        } else if context.links.get_cell_peers().contains(&sender) {
+        } else if is_cell_peer {
             Source::CellPeer(sender)
         } else {
             Source::OtherCells
@@ -178,11 +197,15 @@ impl Reconciler {
             && self.can_hold_key(context, &key_id)
             && self.open_task(context, key_id, source)
         {
-            if is_stored && sender != context.id {
-                self.defer_task(context, key_id);
-            } else {
-                self.enqueue_task(context, key_id, false);
-            }
+            let lane = if is_stored && sender != context.id { Lane::Retry } else { Lane::Repair };
+            self.enqueue_task(context, key_id, lane);
+        }
+    }
+
+    /// Compares the stored `key_id` with its holders in turn, because no inventory covers it.
+    pub(crate) fn recheck_key(&mut self, context: &mut Context, key_id: KeyId) {
+        if !self.has_task(&key_id) && self.open_task(context, key_id, Source::Local) {
+            self.enqueue_task(context, key_id, Lane::Recheck);
         }
     }
 
@@ -195,50 +218,58 @@ impl Reconciler {
 
     /// Like [`Self::check_key_for`], for a key that a request from `sender` is waiting for.
     pub(crate) fn prioritize_key(&mut self, context: &mut Context, sender: NodeId, key_id: KeyId) {
+        if self.suspensions.find_key(&key_id).is_some() {
+            return;
+        }
         self.check_key_for(context, sender, key_id);
         if self.tasks.get(&key_id).is_some_and(
             |task| matches!(task.phase, Phase::Queued(position) if position.can_be_prioritized()),
         ) {
-            self.enqueue_task(context, key_id, true);
+            self.enqueue_task(context, key_id, Lane::Requested);
         }
     }
 
     /// P6: resumes the blocked tasks at once when `peer` connects.
     pub(crate) fn resume_blocked_tasks(&mut self, context: &mut Context, peer: NodeId) {
-        let is_waiting = |task: &Task| {
-            matches!(task.phase, Phase::Backoff(_))
-                && task.state != KeyState::Recovered
-                && task.records.values().any(|known| known.record.holders.contains(&peer))
+        self.resume_keys_of_peer(context, peer);
+        let select_lane = |task: &Task| {
+            let has_peer = task.state == KeyState::Blocked(BlockReason::HolderUnreachable(peer))
+                || task.records.values().any(|known| known.record.holders.contains(&peer));
+            match (&task.phase, task.state) {
+                (phase, _) if !phase.is_waiting() || !has_peer => None,
+                (_, KeyState::Recovered) => None,
+                // The peer's inventory lists any share of a lost key.
+                (Phase::Backoff(_), KeyState::Unrecoverable) => Some(Lane::Recheck),
+                (_, KeyState::Unrecoverable) => None,
+                _ => Some(Lane::Retry),
+            }
         };
-        for key_id in self
-            .tasks
-            .iter()
-            .filter(|(_, task)| is_waiting(task))
-            .map(|(key_id, _)| *key_id)
-            .collect::<Vec<_>>()
-        {
-            self.retry_task(context, key_id);
+        let tasks = self.tasks.iter();
+        let lanes = tasks.filter_map(|(key_id, task)| Some((*key_id, select_lane(task)?)));
+        for (key_id, lane) in lanes.collect::<Vec<_>>() {
+            self.enqueue_task(context, key_id, lane);
         }
     }
 
     /// S7: a key that has a new settled version must not be refused until its backoff ends.
     pub(crate) fn recheck_restored_key(&mut self, context: &mut Context, key_id: KeyId) {
         match self.tasks.get_mut(&key_id).filter(|task| task.state == KeyState::Unrecoverable) {
-            Some(task) if matches!(task.phase, Phase::Backoff(_)) => {
-                self.retry_task(context, key_id)
+            Some(task) if task.phase.is_waiting() => {
+                self.enqueue_task(context, key_id, Lane::Repair)
             }
             Some(task) => task.is_outdated = true,
             None => {}
         }
     }
 
-    /// Returns false if the key already has a task, or needs none.
+    /// Returns false if the key needs no task, or already has one. A suspended one is resumed.
     pub(super) fn open_task(
         &mut self,
         context: &mut Context,
         key_id: KeyId,
         source: Source,
     ) -> bool {
+        self.resume_task(context, key_id);
         if self.has_task(&key_id) || context.is_key_erased(&key_id) {
             return false;
         }
@@ -248,11 +279,15 @@ impl Reconciler {
         } else {
             KeyState::Pending
         };
-        let task = Task::new(state, was_recovered, source, context.get_now());
-        self.queue.add_task(source, &task.phase);
+        self.insert_task(key_id, Task::new(state, was_recovered, source, context.get_now()));
+        true
+    }
+
+    pub(super) fn insert_task(&mut self, key_id: KeyId, mut task: Task) {
+        task.counted_category = task.get_category();
+        self.queue.add_task(task.source, &task.phase);
         *self.task_counts.entry(task.counted_category).or_default() += 1;
         self.tasks.insert(key_id, Box::new(task));
-        true
     }
 
     pub(crate) fn take_failed_helpers(&mut self, key_id: &KeyId) -> Option<[NodeId; THRESHOLD]> {

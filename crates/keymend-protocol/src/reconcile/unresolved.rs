@@ -28,7 +28,7 @@ impl Reconciler {
     pub(crate) fn is_key_missing(&self, context: &Context, key_id: &KeyId) -> bool {
         self.tasks.get(key_id).is_some_and(|task| {
             task.state == KeyState::Unrecoverable || task.is_blocked_without_share(context, key_id)
-        })
+        }) || self.suspensions.find_key(key_id).is_some_and(|key| !key.has_share)
     }
 
     /// Returns the namespace that the task of `key_id` has verified, or else that of its row.

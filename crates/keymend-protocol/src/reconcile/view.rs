@@ -209,10 +209,9 @@ impl Reconciler {
             })
         };
         // R6: only a holder that has itself recovered the key since it started can deny a version.
-        let has_recovered = self
-            .tasks
-            .get(&key_id)
-            .map_or_else(|| self.has_heard_holders(context, &key_id), |task| task.was_recovered);
+        let has_recovered = (self.tasks.get(&key_id).map(|task| task.was_recovered))
+            .or_else(|| Some(self.suspensions.find_key(&key_id)?.was_recovered))
+            .unwrap_or_else(|| self.has_heard_holders(context, &key_id));
         let is_lacking = |version: &VersionId| {
             [Some(&entry), context.keys.get_latest(&key_id)]
                 .into_iter()

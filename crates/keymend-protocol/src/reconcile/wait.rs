@@ -16,10 +16,14 @@ impl Reconciler {
                 _ => waits.add_waiters(reason, count, []),
             }
         }
+        waits.add_waiters(WaitReason::Retry, self.suspensions.count_keys(), []);
         self.range_pass.iter().for_each(|pass| pass.collect_waits(waits));
     }
 
     pub(crate) fn collect_key_wait(&self, key_id: KeyId, waits: &mut WaitList) {
+        if let Some(key) = self.suspensions.find_key(&key_id) {
+            return waits.add_waiters(WaitReason::Retry, 1, [key.silent_holder]);
+        }
         let Some(task) = self.tasks.get(&key_id) else { return };
         let reason = task.phase.get_wait_reason();
         match &task.phase {

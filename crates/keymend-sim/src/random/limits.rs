@@ -64,6 +64,9 @@ pub(super) fn draw_limits(rng: &mut impl Rng, probability: f64) -> Limits {
             *lifetime = Duration::from_secs(choose(rng, &[8, 30]));
         }
     }
+    if limits.started_tasks_per_slice < Limits::default().started_tasks_per_slice {
+        limits.rechecks_per_second = 4 * limits.started_tasks_per_slice as u32;
+    }
     limits.catalog_page_rows = limits.catalog_page_rows.min(2 * limits.inventory_page_keys);
     limits.inventory_part_keys = limits.inventory_part_keys.min(limits.inventory_page_keys);
     limits.heartbeats_per_tick = limits.heartbeats_per_tick.min(limits.open_listings);

@@ -6,6 +6,7 @@ mod catalog;
 mod commit;
 mod disk_loss;
 mod fault;
+mod idle;
 mod import;
 mod interceptor;
 mod layout;

@@ -25,6 +25,7 @@ impl Simulation {
         self.run_faults()?;
         self.check_degraded_cluster()?;
         self.check_healed_cluster()?;
+        self.check_layout_changes_without_faults()?;
         self.checker
             .check_transcript(self.cluster.get_transcript(), self.cluster.get_vole_secrets())?;
         self.check_rows_genuine()?;

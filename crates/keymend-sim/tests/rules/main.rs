@@ -42,6 +42,7 @@ mod ranges;
 mod recovery;
 mod regressions;
 mod repair;
+mod repair_schedule;
 mod retired_names;
 mod retirement;
 mod routing;

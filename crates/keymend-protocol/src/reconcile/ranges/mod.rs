@@ -137,6 +137,28 @@ impl Reconciler {
         }
     }
 
+    /// Returns whether a pass over all keys repairs `missing_count` keys sooner than single repairs do.
+    pub(super) fn is_pass_faster(&self, context: &Context, missing_count: usize) -> bool {
+        missing_count > context.limits.range_keys
+            && missing_count * RANGE_KEYS_PER_SINGLE_REPAIR >= context.keys.count_held()
+    }
+
+    /// Starts a pass over all keys on a running node. Returns `None` while another pass runs.
+    pub(super) fn start_further_pass(&mut self, context: &mut Context) -> Option<()> {
+        if self.range_pass.is_some() {
+            return None;
+        }
+        self.range_pass = Some(RangePass::new(context, 0));
+        for peer in context.links.get_cell_peers().clone() {
+            if context.is_responsive(peer) {
+                self.join_range_pass(context, peer);
+            }
+        }
+        // No timer ends a pass that no peer has joined.
+        self.range_pass.take_if(|pass| !pass.has_started());
+        Some(())
+    }
+
     /// Returns the bucket at which the pull of `peer` must wait for the pass, if there is one.
     pub(super) fn join_range_pass(&mut self, context: &mut Context, peer: NodeId) -> Option<u8> {
         let pass = self.range_pass.as_mut()?;

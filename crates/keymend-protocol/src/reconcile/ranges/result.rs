@@ -60,9 +60,9 @@ impl Reconciler {
             self.update_task(key_id, |task| task.failed_helpers = Some(helpers));
         }
         // R6: a task decides what to store of a key about which this node knows anything else.
-        entries.retain(|(key_id, _)| {
+        entries.retain(|(key_id, entry)| {
             context.keys.get_latest(key_id).is_none()
-                && !self.has_task(key_id)
+                && self.accepts_range_entry(key_id, entry)
                 && !context.is_key_erased(key_id)
         });
         let key_ids: Vec<_> = entries.iter().map(|(key_id, _)| *key_id).collect();
@@ -84,6 +84,9 @@ impl Reconciler {
         mut key_ids: Vec<KeyId>,
     ) {
         key_ids.retain(|key_id| context.keys.get_entries().get(key_id).is_some());
+        for key_id in &key_ids {
+            self.remove_suspension(key_id);
+        }
         if !key_ids.is_empty() {
             context.record_event(AuditEvent::RepairedRange { key_ids: key_ids.clone() });
             self.unreported_ranges.push_back(key_ids);

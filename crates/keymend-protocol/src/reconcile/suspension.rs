@@ -1,0 +1,404 @@
+//! R9: a key that only waits for a silent holder keeps its version and the reason, and no task.
+//!
+//! An outage of two holders can block most keys of a node. A suspended key has no timer and causes
+//! no query. Whatever can change the result of its last round turns it into a task again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{self, Excluded, Unbounded};
+
+use super::listing::{InventoryClaim, MAX_LISTING_WAIT};
+use super::queue::{Lane, Source};
+use super::task::{Phase, Task};
+use super::view::View;
+use super::{Reconciler, VersionList, list_active_layouts};
+use crate::api::{BlockReason, KeyState};
+use crate::backlog::is_misplaced;
+use crate::catalog::Row;
+use crate::cluster::LayoutId;
+use crate::invariant::{InvariantResult, require_equal};
+use crate::key::{PackedEntry, Stage, VersionId};
+use crate::{Context, Instant, KeyId, Namespace, NodeId};
+
+/// The keys per tick that are asked whether they have moved away.
+const MOVE_CHECKS_PER_TICK: usize = 8;
+
+/// What remains of a task whose rounds have shown one version, which has settled.
+#[derive(Clone, Copy)]
+pub(super) struct SuspendedKey {
+    /// This node has verified its settle certificate, and is one of its holders.
+    pub(super) version: VersionId,
+    namespace: Namespace,
+    /// The reason that the key's state names.
+    pub(super) silent_holder: NodeId,
+    /// Has a bit for the offset of each other holder that has shown `version`.
+    helper_mask: u8,
+    /// Whether this node has `version`, and only lacks 3 answers (R6).
+    pub(super) has_share: bool,
+    pub(super) was_recovered: bool,
+    has_unreported_repair: bool,
+    /// Whether the next scan resumes the key, whichever peers have returned.
+    is_due: bool,
+}
+
+impl SuspendedKey {
+    pub(super) fn get_state(&self) -> KeyState {
+        KeyState::Blocked(BlockReason::HolderUnreachable(self.silent_holder))
+    }
+
+    /// K4: returns the row of the missing version. No empty answer closes a task that has it.
+    pub(super) fn find_missing_row(&self, key_id: KeyId) -> Option<Row> {
+        let rank = (self.version.layout, self.version.number);
+        (!self.has_share).then_some(Row { key_id, rank, namespace: self.namespace })
+    }
+}
+
+/// Which keys a scan resumes, besides the due ones.
+#[derive(Default)]
+struct ScanCause {
+    /// The keys of these peers, which have a new link or answer again.
+    peers: BTreeSet<NodeId>,
+    /// Whether one of them was silent in a suspended key's last round.
+    has_returned_holder: bool,
+    includes_all_keys: bool,
+}
+
+struct Scan {
+    cause: ScanCause,
+    next_key_id: KeyId,
+    /// `None` while a pass over the ranges repairs the keys.
+    started_at: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct Suspensions {
+    keys: BTreeMap<KeyId, SuspendedKey>,
+    /// The keys without [`SuspendedKey::has_share`].
+    missing_share_count: usize,
+    /// The holders that were silent in a suspended key's last round, and have not returned.
+    awaited_holders: BTreeSet<NodeId>,
+    /// The active layouts and the removed nodes at the last tick.
+    membership: (BTreeSet<LayoutId>, BTreeSet<NodeId>),
+    scan: Option<Scan>,
+    /// P6: a later cause waits for the next scan, since a peer can reconnect without end.
+    next_cause: Option<ScanCause>,
+    /// The keys that scans have queued, oldest first. Their number is bounded until they start.
+    resumed_keys: VecDeque<KeyId>,
+    last_move_check: Option<KeyId>,
+}
+
+impl Suspensions {
+    pub(super) fn find_key(&self, key_id: &KeyId) -> Option<&SuspendedKey> {
+        self.keys.get(key_id)
+    }
+
+    pub(super) fn list_keys(
+        &self,
+        start: Bound<KeyId>,
+    ) -> impl Iterator<Item = (&KeyId, &SuspendedKey)> {
+        self.keys.range((start, Unbounded))
+    }
+
+    pub(super) fn count_keys(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub(super) fn has_missing_shares(&self) -> bool {
+        self.missing_share_count > 0
+    }
+
+    pub(super) fn list_missing_shares(&self) -> impl Iterator<Item = &KeyId> {
+        let keys = self.keys.iter().filter(|(_, key)| !key.has_share);
+        keys.take(self.missing_share_count).map(|(key_id, _)| key_id)
+    }
+
+    pub(super) fn is_scan_due(&self) -> bool {
+        self.scan.is_some() || self.next_cause.is_some()
+    }
+
+    pub(super) fn check_invariants(&self) -> InvariantResult {
+        let expected_count = self.keys.values().filter(|key| !key.has_share).count();
+        require_equal("missing_share_count", self.missing_share_count, expected_count)?;
+        let is_overlooked = self.keys.values().any(|key| key.is_due) && !self.is_scan_due();
+        require_equal("whether a due key has no scan", is_overlooked, false)
+    }
+}
+
+impl Task {
+    /// Returns the suspended form of this task and the holders that it awaits, if no round can have
+    /// another result until one of those returns, a peer lists the key, or the entry changes.
+    fn create_suspension(
+        &self,
+        context: &Context,
+        key_id: &KeyId,
+    ) -> Option<(SuspendedKey, Vec<NodeId>)> {
+        let (KeyState::Blocked(BlockReason::HolderUnreachable(silent_holder)), true) =
+            self.get_category()
+        else {
+            return None;
+        };
+        let (&version, known) = self.records.last_key_value()?;
+        let (record, row) = (&known.record, Row::from_record(&known.record));
+        let entry = context.keys.get_latest_with_released(key_id);
+        let has_share = entry.get_settled().is_some_and(|held| held.id == version);
+        let has_plain_entry = entry.released.is_empty()
+            && entry.successor.is_none()
+            && entry.versions.iter().all(|held| Some(held.id) == entry.get_floor())
+            && !context.keys.is_writing(key_id);
+        let shows_only_version = |view: &View| {
+            view.successor.is_none()
+                && view.versions.iter().all(|shown| *shown == (version, Stage::Settled))
+        };
+        let has_one_version = known.certificate.get_stage() == Stage::Settled
+            && self.records.keys().all(|id| *id == version || Some(*id) == entry.get_floor())
+            && self.views.values().all(shows_only_version)
+            && self.row.is_none_or(|other| !other.is_above(version))
+            && !self.has_unverified_listing(entry.get_floor());
+        // I4: the row attests the key. Only the holders in an active layout compare inventories.
+        let is_placed = record.holders.contains(&context.id)
+            && context.is_responsible_for_row(&row)
+            && context.cluster.get_active_layouts().any(|layout| !is_misplaced(record, layout));
+        let has_other_work = self.has_damaged_record
+            || self.was_unrecoverable
+            || self.failed_helpers.is_some()
+            || !self.former_holders.is_empty()
+            || !self.late_records.is_empty()
+            || self.queried_state_tag != context.gossip.get_tag()
+            || self.has_shown_versions != has_share;
+        let (mut helper_mask, mut awaited_holders) = (0, vec![silent_holder]);
+        for (offset, holder) in record.holders.into_iter().enumerate() {
+            match self.views.get(&holder).filter(|view| view.is_fresh) {
+                Some(view) => helper_mask |= u8::from(!view.versions.is_empty()) << offset,
+                None if holder != context.id => awaited_holders.push(holder),
+                None => {}
+            }
+        }
+        // This node dials its cell peers until they answer.
+        let is_silent = |holder: &NodeId| {
+            !context.is_responsive(*holder) && context.links.get_cell_peers().contains(holder)
+        };
+        let key = SuspendedKey {
+            version,
+            namespace: row.namespace,
+            silent_holder,
+            helper_mask,
+            has_share,
+            was_recovered: self.was_recovered,
+            has_unreported_repair: self.has_unreported_repair,
+            is_due: false,
+        };
+        (has_plain_entry
+            && has_one_version
+            && is_placed
+            && !has_other_work
+            && awaited_holders.iter().all(is_silent))
+        .then_some((key, awaited_holders))
+    }
+}
+
+impl Reconciler {
+    /// Suspends the task of `key_id`, whose round has ended. Returns false if it needs a retry.
+    pub(super) fn suspend_task(&mut self, context: &Context, key_id: KeyId) -> bool {
+        let suspension =
+            self.tasks.get(&key_id).and_then(|task| task.create_suspension(context, &key_id));
+        let Some((key, awaited_holders)) = suspension else { return false };
+        self.close_task(key_id);
+        *self.task_counts.entry((key.get_state(), true)).or_default() += 1;
+        self.suspensions.missing_share_count += usize::from(!key.has_share);
+        self.suspensions.awaited_holders.extend(awaited_holders);
+        self.suspensions.keys.insert(key_id, key);
+        true
+    }
+
+    /// Removes the suspension of `key_id`, and opens no task.
+    pub(super) fn remove_suspension(&mut self, key_id: &KeyId) -> Option<SuspendedKey> {
+        let key = self.suspensions.keys.remove(key_id)?;
+        self.task_counts.entry((key.get_state(), true)).and_modify(|count| *count -= 1);
+        self.suspensions.missing_share_count -= usize::from(!key.has_share);
+        Some(key)
+    }
+
+    /// Queues a task for `key_id`, if the key is suspended.
+    pub(super) fn resume_task(&mut self, context: &mut Context, key_id: KeyId) {
+        let Some(key) = self.remove_suspension(&key_id) else { return };
+        let mut task =
+            Task::new(key.get_state(), key.was_recovered, Source::Local, context.get_now());
+        (task.is_settled, task.row) = (true, key.find_missing_row(key_id));
+        (task.has_verified_gap, task.has_shown_versions) = (!key.has_share, key.has_share);
+        task.has_unreported_repair = key.has_unreported_repair;
+        // With a third listing, the repair needs no query.
+        let holders = self.select_version_holders(context, &key_id, key.version);
+        task.listings = (holders.into_iter().flatten().enumerate())
+            .filter(|(offset, _)| key.helper_mask >> offset & 1 == 1)
+            .map(|(_, peer)| {
+                InventoryClaim::from_settled_version(peer, key.version, !key.has_share)
+            })
+            .collect();
+        self.insert_task(key_id, task);
+        self.enqueue_task(context, key_id, Lane::Retry);
+    }
+
+    /// Notes that `peer` lists `versions` of `key_id`. Returns false unless the key stays suspended.
+    pub(super) fn record_suspended_listing(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        key_id: KeyId,
+        versions: &VersionList,
+    ) -> bool {
+        let Some(&SuspendedKey { version, .. }) = self.suspensions.find_key(&key_id) else {
+            return false;
+        };
+        let holders = self.select_version_holders(context, &key_id, version);
+        let offset = holders.and_then(|holders| holders.iter().position(|holder| *holder == peer));
+        let Some(offset) = offset.filter(|_| versions[..] == [(version, Stage::Settled)]) else {
+            self.resume_task(context, key_id);
+            return false;
+        };
+        if let Some(key) = self.suspensions.keys.get_mut(&key_id)
+            && key.helper_mask >> offset & 1 == 0
+        {
+            (key.helper_mask, key.is_due) = (key.helper_mask | 1 << offset, true);
+            self.request_scan(context, |_| {});
+        }
+        true
+    }
+
+    /// Notes that the durable entry of `key_id` has become `entry`.
+    pub(super) fn record_suspended_entry(
+        &mut self,
+        context: &mut Context,
+        key_id: KeyId,
+        entry: &PackedEntry,
+    ) {
+        let Some(key) = self.suspensions.keys.get_mut(&key_id) else { return };
+        // The end of the range that has stored the share removes the suspension.
+        if self.range_pass.is_some() && !key.has_share && entry.get_floor() == Some(key.version) {
+            key.is_due = true;
+            self.request_scan(context, |_| {});
+        } else {
+            self.resume_task(context, key_id);
+        }
+    }
+
+    /// R6: returns whether a range may store `entry`, because no task knows another version of its key.
+    pub(super) fn accepts_range_entry(&self, key_id: &KeyId, entry: &PackedEntry) -> bool {
+        !self.tasks.contains_key(key_id)
+            && (self.suspensions.find_key(key_id))
+                .is_none_or(|key| entry.get_floor() == Some(key.version))
+    }
+
+    /// P6: resumes the suspended keys of `peer`, which has a new link or answers again.
+    pub(super) fn resume_keys_of_peer(&mut self, context: &mut Context, peer: NodeId) {
+        let was_awaited = self.suspensions.awaited_holders.remove(&peer);
+        self.request_scan(context, |cause| {
+            cause.peers.insert(peer);
+            cause.has_returned_holder |= was_awaited;
+        });
+    }
+
+    /// Resumes the keys whose holder answers again, and all keys after a change of the holders.
+    pub(super) fn watch_suspended_keys(&mut self, context: &mut Context) {
+        for peer in self.suspensions.awaited_holders.clone() {
+            if context.is_responsive(peer) {
+                self.resume_keys_of_peer(context, peer);
+            }
+        }
+        let removed = context.cluster.get_nodes().values().filter(|node| node.removed);
+        let membership = (list_active_layouts(context), removed.map(|node| node.node_id).collect());
+        if self.suspensions.membership != membership {
+            self.suspensions.membership = membership;
+            self.request_scan(context, |cause| cause.includes_all_keys = true);
+        }
+        self.check_moving_keys(context);
+    }
+
+    /// L4: holders that only this node cannot reach can move a key away, and no peer lists it then.
+    fn check_moving_keys(&mut self, context: &mut Context) {
+        let Some(newest) = context.cluster.get_newest_layout().cloned() else { return };
+        let start = self.suspensions.last_move_check.take().map_or(Unbounded, Excluded);
+        let keys = self.suspensions.list_keys(start).take(MOVE_CHECKS_PER_TICK);
+        let key_ids: Vec<_> = keys.map(|(key_id, _)| *key_id).collect();
+        self.suspensions.last_move_check = key_ids.last().copied();
+        for key_id in key_ids {
+            if !newest.is_holder(key_id.get_seed(), context.id) {
+                self.resume_task(context, key_id);
+            }
+        }
+    }
+
+    fn request_scan(&mut self, context: &mut Context, add_cause: impl FnOnce(&mut ScanCause)) {
+        if !self.suspensions.keys.is_empty() {
+            add_cause(self.suspensions.next_cause.get_or_insert_default());
+            self.schedule_task_slice(context);
+        }
+    }
+
+    /// R11: many missing shares get a pass over the ranges, and the scan resumes the keys that it leaves.
+    fn start_scan(&mut self, context: &mut Context) -> Option<Scan> {
+        let has_returned_holder = self.suspensions.next_cause.as_ref()?.has_returned_holder;
+        let needs_pass =
+            has_returned_holder && self.is_pass_faster(context, self.count_absent_keys(context));
+        if needs_pass {
+            self.start_further_pass(context)?;
+        }
+        let started_at = (!needs_pass).then(|| context.get_now());
+        Some(Scan {
+            cause: self.suspensions.next_cause.take()?,
+            next_key_id: KeyId::MIN,
+            started_at,
+        })
+    }
+
+    /// Estimates the suspended keys without an entry, from those with the lowest IDs. A range stores no other.
+    fn count_absent_keys(&self, context: &Context) -> usize {
+        let sample = self.suspensions.keys.keys().take(context.limits.range_keys);
+        let sample_count = sample.len();
+        let absent_count =
+            sample.filter(|key_id| context.keys.get_latest(key_id).is_none()).count();
+        self.suspensions.keys.len() * absent_count / sample_count.max(1)
+    }
+
+    /// Examines one slice of the suspended keys, and queues at most a window of them.
+    pub(super) fn continue_suspension_scan(&mut self, context: &mut Context) {
+        let Some(mut scan) = self.suspensions.scan.take().or_else(|| self.start_scan(context))
+        else {
+            return;
+        };
+        if scan.started_at.is_none() && self.range_pass.is_some() {
+            self.suspensions.scan = Some(scan);
+            return;
+        }
+        let scan_time = context.get_now() - *scan.started_at.get_or_insert(context.get_now());
+        let Self { suspensions, tasks, .. } = self;
+        let is_queued = |key_id: &KeyId| {
+            tasks.get(key_id).is_some_and(|task| matches!(task.phase, Phase::Queued(_)))
+        };
+        while suspensions.resumed_keys.pop_front_if(|key_id| !is_queued(key_id)).is_some() {}
+        let mut start = Bound::Included(scan.next_key_id);
+        for examined_count in 0.. {
+            let Some((&key_id, &SuspendedKey { is_due, .. })) =
+                self.suspensions.list_keys(start).next()
+            else {
+                return;
+            };
+            let cause = &scan.cause;
+            // A returning holder's listing saves the query. P6: it can prolong its pull without end.
+            let is_expected = |peer: &NodeId| self.is_listing_expected(context, *peer, &key_id);
+            if examined_count == context.limits.started_tasks_per_slice
+                || self.suspensions.resumed_keys.len() >= context.limits.recovery_window
+                || (!is_due && scan_time < MAX_LISTING_WAIT && cause.peers.iter().any(is_expected))
+            {
+                scan.next_key_id = key_id;
+                break;
+            }
+            let has_peer =
+                || !self.list_possible_holders(context, &key_id).is_disjoint(&cause.peers);
+            if is_due || cause.includes_all_keys || (!cause.peers.is_empty() && has_peer()) {
+                self.resume_task(context, key_id);
+                self.suspensions.resumed_keys.push_back(key_id);
+            }
+            start = Excluded(key_id);
+        }
+        self.suspensions.scan = Some(scan);
+    }
+}

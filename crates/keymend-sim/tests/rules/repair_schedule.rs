@@ -1,0 +1,270 @@
+//! R9: keys that can be repaired now go first, and the other keys cost a bounded number of queries.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keymend_crypto::Scheme;
+use keymend_protocol::api::{BlockReason, KeyState, Operation};
+use keymend_protocol::cluster::{MoveRate, Record};
+use keymend_protocol::message::Message;
+use keymend_protocol::reconcile::ReconcileMessage;
+use keymend_protocol::repair::RepairMessage;
+use keymend_protocol::{KeyId, Limits, NodeId};
+use keymend_sim::{Cluster, ClusterOptions};
+
+use crate::support::*;
+
+const REQUESTER: NodeId = NodeId(1);
+/// The nodes of one zone in a cell of 6.
+const ZONE: [NodeId; 2] = [NodeId(3), NodeId(6)];
+
+/// Returns a cluster with `key_count` keys, and their IDs in ascending order.
+fn start_with_keys(node_count: u32, key_count: usize, limits: Limits) -> (Cluster, Vec<KeyId>) {
+    let mut cluster =
+        Cluster::start(ClusterOptions { node_count, limits, ..ClusterOptions::default() });
+    let key_ids: BTreeSet<_> =
+        (0..key_count).map(|_| cluster.create_key(Scheme::Ed25519).record.key_id).collect();
+    cluster.run_for(5 * SECOND);
+    (cluster, key_ids.into_iter().collect())
+}
+
+fn select_keys(cluster: &Cluster, key_ids: &[KeyId], holders: &[NodeId]) -> Vec<KeyId> {
+    let is_selected =
+        |key_id: &KeyId| holders.iter().all(|holder| cluster.get_holders(*key_id).contains(holder));
+    key_ids.iter().copied().filter(is_selected).collect()
+}
+
+/// Records the sender, the key and the round of each query.
+fn record_queries(cluster: &mut Cluster) -> Rc<RefCell<Vec<(NodeId, KeyId, u64)>>> {
+    record_messages(cluster, |sender, _, message| match message {
+        Message::Reconcile(ReconcileMessage::Query { key_id, round, .. }) => {
+            Some((sender, *key_id, *round))
+        }
+        _ => None,
+    })
+}
+
+fn set_move_rate(cluster: &mut Cluster, keys_per_second: u32) {
+    let sequence = cluster.get_cluster_state().get_move_rate().sequence + 1;
+    cluster.publish_records(vec![Record::MoveRate(MoveRate { sequence, keys_per_second })]);
+}
+
+/// Adds a node, retires the first layout, and adds 3 further nodes while the moves are paused.
+fn start_with_unmoved_keys() -> (Cluster, Vec<KeyId>) {
+    let (mut cluster, key_ids) = start_with_keys(9, 60, Limits::default());
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &[]);
+    cluster.run_for(20 * SECOND);
+    cluster.retire_old_layouts();
+    set_move_rate(&mut cluster, 0);
+    cluster.run_for(5 * SECOND);
+    let added = [(); 3].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &[]);
+    (cluster, key_ids)
+}
+
+#[test]
+fn layout_change_after_a_retirement_makes_no_key_pending() {
+    let (mut cluster, key_ids) = start_with_unmoved_keys();
+    let deadline = cluster.get_time() + 10 * SECOND;
+    while cluster.step(deadline) {
+        for node_id in cluster.list_running_nodes() {
+            assert_eq!(get_recovery(&cluster, node_id).pending, 0, "node_id {node_id}");
+        }
+    }
+    for node_id in cluster.list_running_nodes() {
+        let entries = cluster.get_disk(node_id).entries.values();
+        let forwarded = entries.filter(|entry| entry.successor.is_some());
+        assert_eq!(forwarded.count(), 0, "node_id {node_id} has forwarding records");
+    }
+    set_move_rate(&mut cluster, 1000);
+    cluster.run_for(20 * SECOND);
+    for key_id in key_ids {
+        for holder in cluster.get_holders(key_id) {
+            assert_eq!(list_shares(&cluster, holder, key_id).len(), 1);
+        }
+    }
+}
+
+#[test]
+fn keys_that_await_a_move_cause_no_queries() {
+    let (mut cluster, _) = start_with_unmoved_keys();
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.get_node(REQUESTER).get_status().keys.awaiting_move > Some(0));
+    let queries = record_queries(&mut cluster);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(queries.borrow().len(), 0);
+}
+
+/// Replaces 3 of 6 nodes. Returns the lost keys, and the other keys of [`REQUESTER`].
+fn lose_three_disks(cluster: &mut Cluster, key_ids: &[KeyId]) -> (Vec<KeyId>, Vec<KeyId>) {
+    let replaced = [REQUESTER, NodeId(2), NodeId(3)];
+    replaced.into_iter().for_each(|node_id| cluster.destroy_node(node_id));
+    replaced.into_iter().for_each(|node_id| cluster.replace_node(node_id));
+    let lost = select_keys(cluster, key_ids, &replaced);
+    let held = select_keys(cluster, key_ids, &[REQUESTER]);
+    let intact = held.into_iter().filter(|key_id| !lost.contains(key_id)).collect();
+    (lost, intact)
+}
+
+/// [`REQUESTER`] finishes at most 5 rounds per second, fewer than the retries of its lost keys need.
+#[test]
+fn retries_of_lost_keys_starve_no_repair() {
+    let limits = Limits { recovery_window: 1, ..Limits::default() };
+    let (mut cluster, key_ids) = start_with_keys(6, 240, limits);
+    (2..=6).for_each(|peer| cluster.set_link_delay(NodeId(peer), REQUESTER, SECOND / 5));
+    let (lost, intact) = lose_three_disks(&mut cluster, &key_ids);
+    cluster.crash_node(NodeId(4));
+    cluster.run_for(60 * SECOND);
+    cluster.restart_node(NodeId(4));
+    cluster.run_for(180 * SECOND);
+    let recovery = get_recovery(&cluster, REQUESTER);
+    assert_eq!(
+        (recovery.repaired, recovery.unrecoverable, recovery.pending + recovery.blocked),
+        (intact.len(), lost.len(), 0)
+    );
+
+    // Each lost key still gets its turn.
+    let queries = record_queries(&mut cluster);
+    cluster.run_for(60 * SECOND);
+    let own_queries = queries.take().into_iter().filter(|(sender, ..)| *sender == REQUESTER);
+    let queried: BTreeSet<_> = own_queries.map(|(_, key_id, _)| key_id).collect();
+    assert!(lost.iter().all(|key_id| queried.contains(key_id)));
+}
+
+/// Replaces [`REQUESTER`] while [`ZONE`] is down. Returns the keys that then lack a third helper.
+fn rebuild_without_zone(
+    cluster: &mut Cluster,
+    key_ids: &[KeyId],
+    stop_node: fn(&mut Cluster, NodeId),
+) -> Vec<KeyId> {
+    cluster.replace_node(REQUESTER);
+    ZONE.into_iter().for_each(|node_id| stop_node(cluster, node_id));
+    cluster.run_for(20 * SECOND);
+    let blocked = select_keys(cluster, key_ids, &[REQUESTER, ZONE[0], ZONE[1]]);
+    assert_eq!(get_recovery(cluster, REQUESTER).blocked, blocked.len());
+    blocked
+}
+
+fn list_all_shares(cluster: &Cluster, key_ids: &[KeyId]) -> Vec<Vec<[u8; 32]>> {
+    key_ids.iter().map(|key_id| list_shares(cluster, REQUESTER, *key_id)).collect()
+}
+
+#[test]
+fn key_that_waits_for_a_silent_holder_causes_no_queries_until_it_returns() {
+    type NodeFault = fn(&mut Cluster, NodeId);
+    let faults: [(NodeFault, NodeFault); 2] =
+        [(Cluster::crash_node, Cluster::restart_node), (Cluster::pause_node, Cluster::resume_node)];
+    for (stop_node, start_node) in faults {
+        let (mut cluster, key_ids) = start_with_keys(6, 60, Limits::default());
+        let shares = list_all_shares(&cluster, &key_ids);
+        let blocked = rebuild_without_zone(&mut cluster, &key_ids, stop_node);
+        let queries = record_queries(&mut cluster);
+        cluster.run_for(120 * SECOND);
+        assert_eq!(queries.borrow().len(), 0);
+        let recovery = get_recovery(&cluster, REQUESTER);
+        assert!(!recovery.is_complete && !recovery.has_settled_shares);
+        for key_id in blocked {
+            let state = get_key_state(&cluster, REQUESTER, key_id);
+            assert!(
+                matches!(state, KeyState::Blocked(BlockReason::HolderUnreachable(holder))
+                    if ZONE.contains(&holder)),
+                "{state:?}"
+            );
+        }
+        start_node(&mut cluster, ZONE[1]);
+        cluster.run_for(5 * SECOND);
+        let recovery = get_recovery(&cluster, REQUESTER);
+        let held_count = select_keys(&cluster, &key_ids, &[REQUESTER]).len();
+        assert_eq!((recovery.is_complete, recovery.repaired), (true, held_count));
+        assert_eq!(list_all_shares(&cluster, &key_ids), shares);
+    }
+}
+
+#[test]
+fn many_blocked_keys_are_repaired_in_ranges_when_a_holder_returns() {
+    let limits = Limits { range_keys: 16, ..Limits::default() };
+    let (mut cluster, key_ids) = start_with_keys(6, 120, limits);
+    let shares = list_all_shares(&cluster, &key_ids);
+    rebuild_without_zone(&mut cluster, &key_ids, Cluster::crash_node);
+    let single_requests = record_messages(&mut cluster, |_, _, message| {
+        matches!(
+            message,
+            Message::Repair(RepairMessage::Request { .. })
+                | Message::Reconcile(ReconcileMessage::Query { .. })
+        )
+        .then_some(())
+    });
+    ZONE.into_iter().for_each(|node_id| cluster.restart_node(node_id));
+    cluster.run_for(5 * SECOND);
+    let recovery = get_recovery(&cluster, REQUESTER);
+    let held_count = select_keys(&cluster, &key_ids, &[REQUESTER]).len();
+    assert_eq!((recovery.is_complete, recovery.repaired), (true, held_count));
+    assert_eq!(list_all_shares(&cluster, &key_ids), shares);
+    assert_eq!(single_requests.borrow().len(), 0);
+}
+
+#[test]
+fn outdated_shares_wait_for_a_silent_holder_without_queries() {
+    let (mut cluster, key_ids) = start_with_keys(6, 30, Limits::default());
+    let backup = cluster.snapshot_disk(REQUESTER);
+    for key_id in &key_ids {
+        refresh_and_settle(&mut cluster, *key_id);
+    }
+    let shares = list_all_shares(&cluster, &key_ids);
+    ZONE.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    cluster.restore_disk(REQUESTER, &backup);
+    cluster.run_for(20 * SECOND);
+    let queries = record_queries(&mut cluster);
+    cluster.run_for(60 * SECOND);
+    let blocked = select_keys(&cluster, &key_ids, &[REQUESTER, ZONE[0], ZONE[1]]);
+    assert_eq!(get_recovery(&cluster, REQUESTER).blocked, blocked.len());
+    assert_eq!(queries.borrow().len(), 0);
+    cluster.restart_node(ZONE[0]);
+    cluster.run_for(5 * SECOND);
+    assert!(get_recovery(&cluster, REQUESTER).is_complete);
+    assert_eq!(list_all_shares(&cluster, &key_ids), shares);
+}
+
+/// K4: the wait keeps no certificate, and must still remember that the key exists.
+#[test]
+fn waiting_key_is_not_forgotten_when_its_answering_holders_lose_their_disks() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    let [requester, first, second, silent @ ..] = holders;
+    cluster.set_frame_hook(|_, _, frame| match frame.message {
+        Message::Catalog(_) => keymend_sim::Verdict::Drop,
+        _ => keymend_sim::Verdict::Deliver,
+    });
+    cluster.replace_node(requester);
+    silent.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    cluster.run_for(20 * SECOND);
+    for node_id in [first, second, silent[0]] {
+        cluster.replace_node(node_id);
+    }
+    cluster.run_for(20 * SECOND);
+    assert_ne!(get_key_state(&cluster, requester, key_id), KeyState::Recovered);
+    let request = cluster.create_request(Operation::GetKey(key.record.key_id));
+    let code = get_error_code(cluster.execute_key_request(requester, request));
+    assert_ne!(code, Some(keymend_protocol::api::ErrorCode::KeyNotFound));
+}
+
+/// No inventory shows a key to a node from which it has moved away.
+#[test]
+fn waiting_key_ends_when_it_moves_away_behind_a_partition() {
+    let (mut cluster, _, key_id, holders) = start_with_key(8);
+    let [requester, _, _, hidden @ ..] = holders;
+    set_move_rate(&mut cluster, 0);
+    cluster.replace_node(requester);
+    for node_id in hidden {
+        cluster.block_direction(node_id, requester);
+        cluster.block_direction(requester, node_id);
+    }
+    cluster.change_layout(&[], &[requester]);
+    cluster.run_for(20 * SECOND);
+    assert!(matches!(get_key_state(&cluster, requester, key_id), KeyState::Blocked(_)));
+    set_move_rate(&mut cluster, 1000);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(get_recovery(&cluster, requester).blocked, 0);
+}
