@@ -8,10 +8,13 @@ use futures_util::future::join_all;
 use keymend_client::Client;
 use keymend_crypto::THRESHOLD;
 use keymend_crypto::identity::PublicKey;
-use keymend_types::NodeId;
 use keymend_types::api::{InspectFilter, KeyReport, MAX_PAGE_SIZE, NodeState, NodeStatus};
-use keymend_types::cluster::{ClusterState, Member, NodeRecord, count_placeable};
+use keymend_types::cluster::{
+    Admission, ClusterState, Member, NodeRecord, SignedChange, count_placeable,
+};
+use keymend_types::{ChangeDigest, NodeId};
 
+use crate::session::exclude_changes;
 use crate::state_download::StateDownloads;
 use crate::text::{format_error, format_list};
 use crate::{Error, Result};
@@ -101,6 +104,76 @@ impl ClusterStatus {
             Some(message) => Err(Error::Unavailable(message)),
             None => self.downloads.check_complete(),
         }
+    }
+
+    /// T8: returns whether the same processes answer as in `earlier`, and none reports a lost share.
+    pub(crate) fn has_shares_of(&self, earlier: &Self) -> bool {
+        let has_shares = |(old, new): (&NodeStatus, &NodeStatus)| {
+            (old.incarnation, old.state, old.is_stopping, old.has_lost_store, &old.faults)
+                == (new.incarnation, new.state, new.is_stopping, new.has_lost_store, &new.faults)
+                && old.recovery.has_settled_shares == new.recovery.has_settled_shares
+                && old.recovery.uptime_ms <= new.recovery.uptime_ms
+                && old.recovery.unrecoverable >= new.recovery.unrecoverable
+                && old.retained_damage >= new.retained_damage
+                && old.keys.held <= new.keys.held
+        };
+        earlier.statuses.keys().eq(self.statuses.keys())
+            && earlier.statuses.values().zip(self.statuses.values()).all(has_shares)
+    }
+
+    /// T11: returns the entries that the nodes with the longest log have locked. `state` is merged.
+    pub fn list_locked_entries(&self, state: &ClusterState) -> BTreeSet<ChangeDigest> {
+        let get_index = |status: &NodeStatus| {
+            let heads = status.log_heads.iter().filter_map(|head| state.get_log_entry(head));
+            heads.filter_map(|head| Some(head.parse_entry().ok()?.index)).max()
+        };
+        let newest_index = self.statuses.values().filter_map(get_index).max();
+        let newest = self.statuses.values().filter(|status| get_index(status) == newest_index);
+        newest.filter_map(|status| status.locked_entry).collect()
+    }
+
+    /// T10: returns the changes and entries of the merged `state` that only the cluster file has.
+    ///
+    /// That includes a change without its commit that 1 or 2 nodes have taken from their own files.
+    pub fn list_undelivered_changes(&self, state: &ClusterState) -> BTreeSet<ChangeDigest> {
+        let is_current = |status: &&NodeStatus| status.stored_state_digest == state.get_digest();
+        if self.statuses.values().filter(is_current).count() >= THRESHOLD.min(self.statuses.len()) {
+            return BTreeSet::new();
+        }
+        let collect_digests = |changes: &[SignedChange]| -> BTreeSet<_> {
+            changes.iter().map(SignedChange::compute_digest).collect()
+        };
+        let mut reported = collect_digests(&self.downloads.changes);
+        if self.statuses.len() >= THRESHOLD && !state.get_log_heads().is_empty() {
+            let attested = collect_digests(&self.downloads.list_attested_changes(&self.statuses));
+            for (digest, signed) in state.list_uncommitted_changes() {
+                let is_pending = signed.parse_body().is_ok_and(|change| change.is_pending_kind());
+                if !is_pending && !attested.contains(&digest) {
+                    reported.remove(&digest);
+                }
+            }
+        }
+        let entries = state.list_log_changes().filter(|signed| signed.is_entry());
+        let digests = state.get_changes().keys().copied();
+        let digests = digests.filter(|digest| *digest != state.get_operator_chain()[0]);
+        (digests.chain(entries.map(SignedChange::compute_digest)))
+            .filter(|digest| !reported.contains(digest))
+            .collect()
+    }
+
+    /// Returns the merged `state` as the nodes have it, which is without the changes `undelivered`.
+    pub fn build_node_state(
+        &self,
+        state: &ClusterState,
+        undelivered: &BTreeSet<ChangeDigest>,
+    ) -> ClusterState {
+        if undelivered.is_empty() {
+            return state.clone();
+        }
+        let mut node_state = exclude_changes(state, undelivered);
+        // An undelivered rotation can have omitted valid changes, and an entry its parent's certificate.
+        node_state.merge_history(&self.downloads.changes, Admission::Pending);
+        node_state
     }
 
     async fn query_nodes(client: &Client, is_selected: impl Fn(NodeId) -> bool) -> Self {

@@ -104,6 +104,15 @@ pub enum Refusal {
          `keymend cluster override-lock {entry}`"
     )]
     FailedLock { entry: ChangeDigest, reason: String },
+    #[error("it destroys key_id {key_id}, so only {command} completes it")]
+    UnrequestedDestruction { key_id: KeyId, command: &'static str },
+    #[error("the operators have abandoned the entry {entry} with `keymend cluster override-lock`")]
+    OverriddenEntry { entry: ChangeDigest },
+    #[error(
+        "a later grant outranks this restriction until the log has an entry; run `keymend cluster \
+         sync --operator-key FILE`, or make the restriction again without --offline"
+    )]
+    OutrankedRestriction,
     #[error(
         "a rotation is never forced; force the replacements first, until a quorum of nodes serves"
     )]

@@ -27,6 +27,7 @@ pub(crate) fn build_cluster_status(state: &ClusterState) -> ClusterStatus {
         clock_offset_ms: 0,
         startup: None,
         log_heads: Vec::new(),
+        locked_entry: None,
         stored_state_digest: state.get_digest(),
         keys: KeyCounts { awaiting_move: Some(0), ..KeyCounts::default() },
         recovery: RecoveryStatus { is_complete: true, ..RecoveryStatus::default() },

@@ -106,14 +106,18 @@ impl ClusterFile {
         )
     }
 
-    /// Deletes the changes `digests` and all omitted changes from the file at `path`.
+    /// Deletes the changes `digests` and all omitted changes from the file at `path`, and gives it
+    /// the log of `kept`.
     pub fn discard_changes(
         path: impl AsRef<Path>,
         digests: &BTreeSet<ChangeDigest>,
+        kept: &ClusterState,
     ) -> Result<(), FileError> {
         edit_file(path.as_ref(), |file, path| {
             let mut content: Self = load_unlocked(path)?;
             content.changes.retain(|change| !digests.contains(&change.compute_digest()));
+            // The file has no certificate of an entry with a child, so it needs that of `kept`.
+            content.log = kept.list_log_changes().cloned().collect();
             content.verify_loaded(path)?;
             file.write_json(&content.encode_text(Vec::new()))
         })

@@ -76,6 +76,8 @@ impl NodeView<'_> {
             clock_offset_ms: self.context.clock_offset_ms,
             startup: link::get_startup_status(self.context),
             log_heads: self.context.cluster.get_log_heads().iter().copied().collect(),
+            locked_entry: (self.context.cluster.get_open_lock())
+                .map(|lock| lock.certificate.compute_digest()),
             stored_state_digest: self.context.gossip.get_stored_digest(),
             keys: KeyCounts {
                 held: self.context.keys.count_held(),

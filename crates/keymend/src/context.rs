@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use keymend_admin::cluster_status::ClusterStatus;
-use keymend_admin::{Session, SessionOptions};
+use keymend_admin::text::format_list;
+use keymend_admin::{Session, SessionOptions, describe_locked_entries};
 use keymend_api::{ClusterFile, read_key_file};
 use keymend_client::{Client, ClientOptions};
 use keymend_crypto::identity::SigningKey;
@@ -112,7 +113,8 @@ impl Context {
     }
 
     /// Calls `print_list` with the merged state of the reachable nodes, which includes what they
-    /// still enforce of omitted changes (T6). Fails afterwards if that state may lack changes.
+    /// still enforce of omitted changes (T6). Fails afterwards if that state may lack changes, or
+    /// lacks some of the cluster file.
     pub async fn list_from_state(
         &self,
         print_list: impl FnOnce(&ClusterState) -> Result<()>,
@@ -125,8 +127,27 @@ impl Context {
             self.output
                 .print_note("No node is reachable; this list comes from the cluster file alone.");
         }
-        print_list(&downloads.add_omissions(&client.get_cluster_state()))?;
-        Ok(cluster_status.check_state_complete(&client.get_cluster_state())?)
+        let state = client.get_cluster_state();
+        let undelivered = cluster_status.list_undelivered_changes(&state);
+        print_list(
+            &downloads.add_omissions(&cluster_status.build_node_state(&state, &undelivered)),
+        )?;
+        let locked_entries = cluster_status.list_locked_entries(&state);
+        if !locked_entries.is_empty() {
+            self.output.print_note(describe_locked_entries(&locked_entries));
+        }
+        cluster_status.check_state_complete(&state)?;
+        let digests = undelivered.iter().filter(|digest| state.get_changes().contains_key(digest));
+        let digests: Vec<_> = digests.collect();
+        ensure!(
+            digests.is_empty(),
+            Failure::Incomplete(format!(
+                "this list lacks the changes {} of the cluster file, which are NOT IN FORCE on the \
+                 nodes; run `keymend cluster sync --operator-key FILE`",
+                format_list(digests)
+            ))
+        );
+        Ok(())
     }
 
     /// Returns a client that keeps the cluster file current (T6).

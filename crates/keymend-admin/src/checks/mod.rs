@@ -46,6 +46,36 @@ pub struct CheckedChange {
     pub accepted_risks: Vec<FencingRisk>,
 }
 
+/// The way on which a change reaches the nodes, none of which has it yet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Route {
+    /// This command submits it.
+    Submission,
+    /// An earlier command has left it in the cluster file, without a commit.
+    ClusterFile,
+    /// An interrupted command has left it in an entry that voters have locked.
+    Lock,
+    /// The cluster file has its certified entry, which the nodes have lost, as in a restore. It was
+    /// checked against their state unless that `has_diverged` since.
+    LostEntry { has_diverged: bool },
+}
+
+/// What takes effect before a change, in the same delivery.
+#[derive(Clone)]
+pub(crate) struct Predecessors {
+    /// The nodes' state with those changes.
+    pub(crate) state: ClusterState,
+    /// T8: those of them that approve nodes.
+    pub(crate) fencings: Vec<Change>,
+}
+
+impl Predecessors {
+    /// Returns the predecessors of a change that directly follows `state`.
+    pub(crate) fn new(state: &ClusterState) -> Self {
+        Self { state: state.clone(), fencings: Vec::new() }
+    }
+}
+
 /// Checks every precondition of the submission of `signed` at `now_ms`. The nodes check its
 /// signatures, and whether it needs a commit.
 pub fn plan_change(
@@ -54,26 +84,70 @@ pub fn plan_change(
     overrides: Overrides,
     now_ms: u64,
 ) -> Result<CheckedChange, Refusal> {
-    let (change, state) = (signed.parse_body()?, &snapshot.state);
+    let predecessors = Predecessors::new(&snapshot.state);
+    plan_routed_change(snapshot, &predecessors, signed, Route::Submission, overrides, now_ms)
+}
+
+/// Like [`plan_change`], for a change on any `route` that follows `predecessors`.
+pub(crate) fn plan_routed_change(
+    snapshot: &ClusterSnapshot,
+    predecessors: &Predecessors,
+    signed: &SignedChange,
+    route: Route,
+    overrides: Overrides,
+    now_ms: u64,
+) -> Result<CheckedChange, Refusal> {
+    let (change, state) = (signed.parse_body()?, &predecessors.state);
+    let cluster_status = snapshot.cluster_status.as_deref();
     check_own_version(signed)?;
-    hosts::check_hosts(snapshot, change.get_records(), overrides)?;
-    versions::check_node_versions(signed, snapshot.cluster_status.as_deref())?;
-    versions::check_cluster_version(signed, &change, state, snapshot.cluster_status.as_deref())?;
-    check_records(snapshot, &change, overrides, now_ms)?;
-    let mut accepted_risks = Vec::from_iter(check_fencing(snapshot, &change, [])?);
-    match &snapshot.cluster_status {
+    let host_result = hosts::check_hosts(snapshot, change.get_records(), overrides);
+    // For any other change, the loss of keys is the more useful reason.
+    let host_result = if route == Route::Submission { Ok(host_result?) } else { host_result };
+    versions::check_node_versions(signed, cluster_status)?;
+    versions::check_cluster_version(signed, &change, state, cluster_status)?;
+    // T13: a restriction that has been submitted holds whatever has passed it.
+    if route != Route::Submission && change.is_restriction() {
+        return Ok(CheckedChange { change, accepted_risks: Vec::new() });
+    }
+    let is_lost = matches!(route, Route::LostEntry { .. });
+    let submitted_at_ms = signed.submission.map(|submission| submission.submitted_at_ms);
+    let now_ms = submitted_at_ms.filter(|_| is_lost).unwrap_or(now_ms);
+    match (route, &change) {
+        (Route::LostEntry { has_diverged: false }, _) => {}
+        // T6: the operators have accepted its omissions with `--allow-omissions`.
+        (Route::ClusterFile, Change::Rotation { .. }) => {}
+        (Route::Lock | Route::LostEntry { .. }, Change::Rotation { .. }) => {
+            rotation::check_omitted_nodes(&change, state)?
+        }
+        (Route::Submission, _) => check_records(snapshot, state, &change, overrides, now_ms)?,
+        _ => {
+            let others = schedule::exclude_late_cancellations(&change, state);
+            check_records(snapshot, state, &others, overrides, now_ms)?
+        }
+    }
+    check_node_evidence(snapshot, &change)?;
+    let mut accepted_risks =
+        Vec::from_iter(check_fencing(snapshot, &change, &predecessors.fencings)?);
+    host_result?;
+    match cluster_status {
+        // These concern what the submitter could know.
+        _ if route != Route::Submission => {}
         Some(cluster_status) => {
             // T11: a commit follows every earlier one, and the restrictions that it lacks outrank it.
             if !snapshot.can_commit {
                 outdated_state::check_permission_change(&change, state, cluster_status)?;
             }
             outdated_state::check_node_id_reuse(&change, state, cluster_status)?;
-            schedule::check_node_clocks(signed, snapshot.node_time_ms)?;
         }
         None if state.get_nodes().is_empty() => {}
         None => outdated_state::check_offline_submission(&change, state)?,
     }
-    check_expiry(signed, now_ms)?;
+    if !is_lost {
+        if cluster_status.is_some() {
+            schedule::check_node_clocks(signed, snapshot.node_time_ms)?;
+        }
+        check_expiry(signed, now_ms)?;
+    }
     accepted_risks.extend(check_concurrent_fencings(snapshot, &change)?);
     Ok(CheckedChange { change, accepted_risks })
 }
@@ -86,7 +160,8 @@ pub fn plan_proposal(
     now_ms: u64,
 ) -> Result<CheckedChange, Refusal> {
     let change = signed.parse_body()?;
-    check_records(snapshot, &change, overrides, now_ms)?;
+    check_records(snapshot, &snapshot.state, &change, overrides, now_ms)?;
+    check_node_evidence(snapshot, &change)?;
     // T8: an offline proposal defers this to its submission, which an accepted loss would not guard.
     let accepted_risk = match snapshot.cluster_status {
         Some(_) => check_fencing(snapshot, &change, [])?,
@@ -108,21 +183,26 @@ pub fn check_approval(
     if overrides.allow_omissions { Ok(()) } else { rotation::check_omissions(&change, state) }
 }
 
-/// Checks the preconditions of `change`, except those of fencings (T8).
+/// Checks that `change` follows directly from `state`, and from the nodes' omitted changes.
 fn check_records(
     snapshot: &ClusterSnapshot,
+    state: &ClusterState,
     change: &Change,
     overrides: Overrides,
     now_ms: u64,
 ) -> Result<(), Refusal> {
-    let state = &snapshot.state;
     check_against_state(change, state, now_ms)?;
-    let restricted_state = snapshot.get_restricted_state();
-    control::check_frozen_clients(change, &restricted_state, now_ms)?;
-    control::check_expected_restrictions(change, &restricted_state)?;
-    if !overrides.allow_omissions {
-        rotation::check_omissions(change, state)?;
-    }
+    let restricted_state =
+        snapshot.cluster_status.as_ref().map(|status| status.downloads.add_omissions(state));
+    let restricted_state = restricted_state.as_ref().unwrap_or(state);
+    control::check_frozen_clients(change, restricted_state, now_ms)?;
+    control::check_expected_restrictions(change, restricted_state)?;
+    if overrides.allow_omissions { Ok(()) } else { rotation::check_omissions(change, state) }
+}
+
+/// Checks `change` against the nodes' statuses, except for its fencings (T8).
+fn check_node_evidence(snapshot: &ClusterSnapshot, change: &Change) -> Result<(), Refusal> {
+    let state = &snapshot.state;
     // The nodes that an applied retirement removed can no longer confirm that they are empty.
     let cluster_status = snapshot.cluster_status.as_deref();
     if !rotation::is_reported_adoption(change, cluster_status) {

@@ -30,6 +30,21 @@ pub(super) fn check_omissions(change: &Change, state: &ClusterState) -> Result<(
     Ok(())
 }
 
+/// Refuses a rotation that omits changes of nodes or layouts, which would stop keys from signing.
+/// Other omitted changes keep their restrictions, and must not hold back a rotation with votes.
+pub(super) fn check_omitted_nodes(change: &Change, state: &ClusterState) -> Result<(), Refusal> {
+    let names_nodes = |record: &Record| {
+        matches!(record, Record::Node(_) | Record::Incarnation(_) | Record::Layout(_))
+    };
+    let mut omissions = list_omissions(change, state);
+    omissions.retain(|digest| {
+        let omitted = state.get_changes()[digest].parse_body();
+        omitted.is_ok_and(|omitted| omitted.get_records().iter().any(names_nodes))
+    });
+    ensure!(omissions.is_empty(), Refusal::OmittedChanges { digests: omissions });
+    Ok(())
+}
+
 /// Returns why the rotation that follows `previous` and carries `carried` does not fit `state`.
 pub(super) fn find_rotation_problem<'a>(
     previous: &'a ChangeDigest,

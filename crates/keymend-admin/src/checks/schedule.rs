@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use keymend_types::KeyId;
 use keymend_types::cluster::{
-    Change, DEFAULT_PROPOSAL_LIFETIME, KeyStatus, KeyStatusRecord, Record, SignedChange,
+    Change, ClusterState, DEFAULT_PROPOSAL_LIFETIME, KeyStatus, KeyStatusRecord, Record,
+    SignedChange,
 };
 
 use super::rotation::is_adoption;
@@ -74,6 +75,25 @@ pub(super) fn check_unreported_adoption(change: &Change) -> Result<(), Refusal> 
         return Err(Refusal::UnreportedSchedule { key_id });
     }
     Ok(())
+}
+
+/// T7: returns `change` without its cancellations that a destruction has passed, and that outrank it.
+pub(super) fn exclude_late_cancellations(change: &Change, state: &ClusterState) -> Change {
+    let is_late_cancellation = |record: &Record| {
+        let Record::KeyStatus(key) = record else { return false };
+        let is_outranked = |current: KeyStatusRecord| {
+            current.status == KeyStatus::Destroyed && current.sequence <= key.sequence
+        };
+        key.status == KeyStatus::Enabled
+            && state.find_status_record(&key.key_id).is_some_and(is_outranked)
+    };
+    let mut others = change.clone();
+    if let Change::Records { records, .. } = &mut others
+        && !is_adoption(change)
+    {
+        records.retain(|record| !is_late_cancellation(record));
+    }
+    others
 }
 
 /// Returns each key whose destruction `change` schedules, with the end of its waiting period.

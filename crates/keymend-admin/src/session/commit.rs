@@ -8,10 +8,11 @@ use keymend_types::api::NodeStatus;
 use keymend_types::cluster::{ClusterState, CommitStep, Committer, SignedChange};
 
 use super::attestation::is_omission_attested;
+use super::delayed::Intent;
 use super::withheld::exclude_changes;
 use super::{MAX_STATUS_AGE, Session};
-use crate::checks::preconditions::{check_against_state, check_expiry};
-use crate::checks::schedule::list_schedules;
+use crate::checks::preconditions::check_against_state;
+use crate::checks::{Predecessors, Route};
 use crate::operator_key::{select_submitter, sign_submission};
 use crate::snapshot::{check_quorum, has_log, is_serving};
 use crate::text::format_error;
@@ -36,11 +37,15 @@ impl Session {
         &mut self,
         changes: Vec<SignedChange>,
         origin: Origin,
+        intent: Intent<'_>,
         keys: &[impl OperatorKey],
     ) -> Result<()> {
         self.prepare_voters().await?;
         let mut committer = Committer::new(changes);
-        let result = self.run_committer(&mut committer, origin, keys).await;
+        if !self.list_locked_entries().is_empty() {
+            committer.probe_lock(self.get_state().get_next_log_index());
+        }
+        let result = self.run_committer(&mut committer, origin, intent, keys).await;
         if committer.may_commit_later()
             && !matches!(result, Ok(()) | Err(Error::NotCommitted { .. }))
         {
@@ -53,6 +58,7 @@ impl Session {
         &mut self,
         committer: &mut Committer,
         origin: Origin,
+        intent: Intent<'_>,
         keys: &[impl OperatorKey],
     ) -> Result<()> {
         let mut state = self.build_commit_state();
@@ -68,16 +74,26 @@ impl Session {
                     {
                         *self = self.renew_status().await?;
                     }
-                    match is_own {
-                        true => self.check_own_entry(&state, &entry, &changes, origin).await?,
-                        false => self.check_locked_entry(&entry, &changes).await?,
+                    if is_own {
+                        self.check_own_entry(&state, &entry, &changes, origin, intent).await?;
+                        committer.send_attempt(entry)
+                    } else if let Err(error) =
+                        self.check_locked_entry(&entry, &changes, intent).await
+                    {
+                        // The lock can be that of a command which is still running.
+                        tokio::time::sleep(MAX_STATUS_AGE).await;
+                        *self = self.query_nodes().await?;
+                        ensure!(self.get_state().get_log_heads() != state.get_log_heads(), error);
+                        CommitStep::Retry(Duration::ZERO)
+                    } else {
+                        committer.send_attempt(entry)
                     }
-                    committer.send_attempt(entry)
                 }
                 CommitStep::Send { .. } if self.is_status_outdated() => {
                     CommitStep::Retry(Duration::ZERO)
                 }
                 CommitStep::Send { mut voters, request } => {
+                    check_length(&request, keymend_api::MAX_BODY_BYTES)?;
                     voters.retain(|node_id| {
                         self.get_cluster_status()
                             .is_some_and(|status| status.statuses.contains_key(node_id))
@@ -98,7 +114,7 @@ impl Session {
                 }
                 CommitStep::Retry(max_delay) => {
                     tokio::time::sleep(rand::random_range(Duration::ZERO..=max_delay)).await;
-                    *self = self.query_nodes().await?;
+                    *self = self.query_nodes_keeping_risks().await?;
                     self.update_voters().await?;
                     state = self.build_commit_state();
                     committer.start_attempt(&state, get_unix_time_ms())
@@ -112,6 +128,12 @@ impl Session {
                 }
             };
         }
+    }
+
+    /// T11: returns the entries that voters report as locked.
+    pub fn list_locked_entries(&self) -> BTreeSet<ChangeDigest> {
+        let state = self.get_state();
+        self.cluster_status.iter().flat_map(|status| status.list_locked_entries(&state)).collect()
     }
 
     /// Returns whether no answering node has a log, as before an upgrade. Those take any valid change.
@@ -138,11 +160,14 @@ impl Session {
     /// Delivers the merged state, unless a quorum of the voters has its log.
     async fn update_voters(&mut self) -> Result<()> {
         let state = self.get_state();
+        let lengths = state.list_uncommitted_changes().map(|(_, signed)| signed.body.len());
+        let are_carried = lengths.sum::<usize>() <= Committer::MAX_CARRIED_BYTES;
         let is_current = |status: &NodeStatus| {
-            // A request for votes carries the uncommitted restrictions, but not the history of entry 0.
+            // A request for votes carries small uncommitted restrictions, but not the history of entry 0.
             let has_heads =
                 !status.log_heads.is_empty() && status.log_heads.iter().eq(state.get_log_heads());
-            is_serving(status) && (has_heads || status.stored_state_digest == state.get_digest())
+            is_serving(status)
+                && ((has_heads && are_carried) || status.stored_state_digest == state.get_digest())
         };
         if check_quorum(&state, self.get_cluster_status(), is_current).is_err() {
             self.deliver_state(None).await;
@@ -176,18 +201,14 @@ impl Session {
         entry: &SignedChange,
         changes: &[SignedChange],
         origin: Origin,
+        intent: Intent<'_>,
     ) -> Result<()> {
         let is_new = |signed: &&SignedChange| {
             !self.get_state().get_changes().contains_key(&signed.compute_digest())
         };
-        let changes: Vec<_> = changes.iter().filter(is_new).collect();
+        let changes: Vec<_> = changes.iter().filter(is_new).cloned().collect();
         let (Origin::Submission, Some(signed)) = (origin, changes.first()) else {
-            let mut earlier = Vec::new();
-            for signed in changes {
-                self.check_undelivered_change(signed, &earlier).await?;
-                earlier.push(signed.parse_body()?);
-            }
-            return Ok(());
+            return self.require_delayed_changes(&changes, Route::ClusterFile, intent).await;
         };
         // The entry can lack an uncommitted change that the voters have refused.
         let listed: BTreeSet<_> = entry.parse_entry()?.changes.into_iter().collect();
@@ -204,33 +225,37 @@ impl Session {
         self.check_submission(signed, true).await
     }
 
-    /// Repeats the checks of `changes` that depend on the nodes. They passed against the same parents.
+    /// Repeats the checks of the `changes` of `entry`. Restrictions can have passed them without one.
     async fn check_locked_entry(
         &self,
         entry: &SignedChange,
         changes: &[SignedChange],
+        intent: Intent<'_>,
     ) -> Result<()> {
-        let state = self.get_state();
-        let check_changes = async {
-            let mut earlier = Vec::new();
-            for signed in changes {
-                if !state.get_changes().contains_key(&signed.compute_digest()) {
-                    let change = signed.parse_body()?;
-                    // T7: the waiting period of a destruction has begun at that expiry.
-                    if list_schedules(&change).next().is_some() {
-                        check_expiry(signed, get_unix_time_ms())?;
-                    }
-                    self.check_against_live_nodes(signed, &change, &earlier).await?;
-                    earlier.push(change);
-                }
-            }
-            Ok::<_, Error>(())
-        };
         let entry = entry.compute_digest();
-        check_changes
-            .await
+        (self.require_delayed_changes(changes, Route::Lock, intent).await)
             .map_err(|error| Refusal::FailedLock { entry, reason: format_error(&error) })?;
         self.report_note(format_args!("Finishing the entry {entry} of another command."));
         Ok(())
     }
+
+    /// Fails unless all `changes` pass their checks against the merged state.
+    async fn require_delayed_changes(
+        &self,
+        changes: &[SignedChange],
+        route: Route,
+        intent: Intent<'_>,
+    ) -> Result<()> {
+        let mut predecessors = Predecessors::new(&self.get_state());
+        let errors =
+            self.check_delayed_changes(&mut predecessors, changes, |_| route, intent).await;
+        errors.into_values().next().map_or(Ok(()), Err)
+    }
+}
+
+/// Fails if the JSON encoding of `value` exceeds `limit`.
+pub(super) fn check_length(value: &impl serde::Serialize, limit: usize) -> Result<()> {
+    let length = serde_json::to_vec(value).expect("the value has only string keys").len();
+    ensure!(length <= limit, Refusal::TooLong { length, limit });
+    Ok(())
 }

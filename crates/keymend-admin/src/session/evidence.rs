@@ -59,7 +59,7 @@ impl Session {
         hosts.into_iter().map(|(address, host)| (address.into(), host)).collect()
     }
 
-    async fn fetch_node_time_ms(&self) -> Option<u64> {
+    pub(super) async fn fetch_node_time_ms(&self) -> Option<u64> {
         let node_ids = self.cluster_status.as_ref()?.statuses.keys();
         let queries = node_ids.map(|node_id| self.client.get_node_time(*node_id));
         let mut times: Vec<_> = join_all(queries).await.into_iter().flatten().collect();

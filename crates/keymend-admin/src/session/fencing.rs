@@ -8,6 +8,7 @@ use keymend_types::NodeId;
 use keymend_types::api::RecoveryStatus;
 use keymend_types::cluster::{ClusterState, Record};
 
+use super::withheld::is_replacement;
 use super::{MAX_STATUS_AGE, Session};
 use crate::checks::fencing::list_fenced_nodes;
 use crate::checks::hosts::check_hosts;
@@ -35,6 +36,10 @@ impl Session {
         mut self,
         build_records: impl Fn(&ClusterState) -> Result<Vec<Record>, E>,
     ) -> Result<(Self, Vec<Record>), E> {
+        let change = self.build_change(build_records(&self.get_state())?);
+        if is_replacement(&change) {
+            self = self.bypass_withheld_changes(&change).await;
+        }
         let (start, timeout) = (self.opened_at, self.client.get_timeout());
         let start_timeout = timeout.max(MIN_START_TIMEOUT);
         let (mut has_reported_wait, mut is_last_attempt) = (false, false);

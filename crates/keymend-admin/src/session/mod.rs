@@ -3,6 +3,7 @@
 mod attestation;
 mod commit;
 mod concurrency;
+mod delayed;
 mod delivery;
 mod effects;
 mod evidence;
@@ -27,7 +28,9 @@ use keymend_types::cluster::{Change, ClusterState, Record, SignedChange};
 use parking_lot::Mutex;
 
 pub use self::delivery::Delivery;
-pub use self::withheld::copy_genesis;
+pub use self::sync::describe_locked_entries;
+pub(crate) use self::withheld::exclude_changes;
+pub use self::withheld::{copy_genesis, is_cancellation};
 use crate::cluster_status::ClusterStatus;
 use crate::risk::ShareRisk;
 use crate::text::format_error;
@@ -128,7 +131,22 @@ impl Session {
         {
             return Ok(self.clone());
         }
-        self.query_nodes().await
+        self.query_nodes_keeping_risks().await
+    }
+
+    /// T8: like [`Self::query_nodes`], but keeps the finished inspections if the statuses show that
+    /// they still hold. One can take longer than `max_check_age`.
+    async fn query_nodes_keeping_risks(&self) -> Result<Self> {
+        let session = self.query_nodes().await?;
+        let statuses = self.get_cluster_status().zip(session.get_cluster_status());
+        if self.initial_state.get_digest() == session.initial_state.get_digest()
+            && statuses.is_some_and(|(earlier, later)| later.has_shares_of(earlier))
+        {
+            let mut share_risks = self.share_risks.lock().clone();
+            share_risks.retain(|_, result| result.is_ok());
+            *session.share_risks.lock() = share_risks;
+        }
+        Ok(session)
     }
 
     fn get_status_age(&self) -> Duration {

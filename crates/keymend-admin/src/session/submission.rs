@@ -6,10 +6,11 @@ use keymend_types::cluster::{
 };
 
 use super::Session;
-use super::commit::Origin;
+use super::commit::{Origin, check_length};
+use super::delayed::Intent;
 use super::delivery::Delivery;
 use super::exposure::Exposure;
-use super::withheld::FileChanges;
+use super::withheld::{FileChanges, is_replacement};
 use crate::checks::preconditions::{check_against_state, check_expiry};
 use crate::operator_key::{select_submitter, sign_submission};
 use crate::text::format_error;
@@ -20,6 +21,9 @@ use crate::{
 
 /// Bounds the repetitions of checks whose status query is outdated when they end.
 const MAX_CHECK_COUNT: usize = 3;
+/// A longer change would stay in the cluster file, and fail every later delivery or commit. The rest
+/// of a request is for the entry and its certificates.
+const MAX_CHANGE_BYTES: usize = keymend_api::MAX_BODY_BYTES - 256 * 1024;
 
 /// T12: how a change relates to its commit.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +44,7 @@ impl Urgency {
             |predicate: fn(&Record) -> bool| change.get_records().iter().any(predicate);
         if !change.is_pending_kind() {
             Self::Ordinary
-        } else if has_record(|record| matches!(record, Record::Node(_) | Record::Incarnation(_))) {
+        } else if is_replacement(change) {
             Self::Replacement
         } else if has_record(|record| matches!(record, Record::ConfirmState(_))) {
             Self::Confirmation
@@ -63,7 +67,9 @@ impl Session {
         mut signed: SignedChange,
         keys: &[impl OperatorKey],
     ) -> Result<ChangeReport, SubmitError> {
-        let (state, change) = (self.get_state(), signed.parse_body()?);
+        let change = signed.parse_body()?;
+        let session = self.bypass_withheld_changes(&change).await;
+        let state = session.get_state();
         let report = ChangeReport::new(&signed, &state)?.add_adoptions(self.adoptions.len());
         if let Some(known) = state.get_changes().get(&report.digest) {
             signed = known.clone();
@@ -76,7 +82,7 @@ impl Session {
                 sign_submission(select_submitter(keys, &state)?, &mut signed, get_unix_time_ms())?;
             }
         }
-        self.renew_status().await?.submit_signed_change(signed, &change, report, keys).await
+        session.renew_status().await?.submit_signed_change(signed, &change, report, keys).await
     }
 
     async fn submit_signed_change(
@@ -88,7 +94,8 @@ impl Session {
     ) -> Result<ChangeReport, SubmitError> {
         let (previous, digest, urgency) =
             (self.get_state(), report.digest, Urgency::classify_change(change));
-        let file_changes = self.check_file_changes().await;
+        let intent = Intent::Change(change);
+        let file_changes = self.check_file_changes(intent).await;
         self.check_withheld_changes(change, &file_changes)?;
         if let Err(error) = self.check_dropped_changes(Some(change)) {
             self.report_warning(error);
@@ -101,27 +108,30 @@ impl Session {
         }
         // A cluster file that cannot be written must not hold back a revocation.
         let mut save_result = if is_new { self.save_state() } else { Ok(()) };
-        let mut delivery = self.exclude_withheld(&file_changes).deliver_state(Some(digest)).await;
+        let mut sender = self.exclude_withheld(&file_changes).await;
+        let mut delivery = sender.deliver_state(Some(digest)).await;
         let mut commit_result = Ok(());
         if !commits_first
             && urgency != Urgency::Confirmation
-            && !self.get_state().is_committed(&digest)
+            && !sender.get_state().is_committed(&digest)
             && !self.precedes_log()
             && self.cluster_status.is_some()
         {
-            commit_result = self.commit_file_changes(&file_changes, Some(&signed), keys).await;
+            commit_result =
+                self.commit_file_changes(&file_changes, Some(&signed), intent, keys).await;
             if commit_result.is_ok() {
                 save_result = self.save_state();
-                delivery = self.exclude_withheld(&file_changes).deliver_state(Some(digest)).await;
+                sender = self.exclude_withheld(&file_changes).await;
+                delivery = sender.deliver_state(Some(digest)).await;
             }
         }
-        delivery.is_committed = self.get_state().is_committed(&digest);
-        let delivery_result = self.complete_delivery(change, &previous, &mut delivery).await;
+        delivery.is_committed = sender.get_state().is_committed(&digest);
+        let delivery_result = sender.complete_delivery(change, &previous, &mut delivery).await;
         let acceptance_result = match urgency {
             Urgency::Replacement | Urgency::Ordinary if !delivery.is_committed => Ok(()),
             _ => delivery.check_acceptance().map_err(Error::from),
         };
-        let effect_result = self.check_effects(digest, change, &delivery).await;
+        let effect_result = sender.check_effects(digest, change, &delivery).await;
         if let Change::Rotation { .. } = change
             && delivery.is_committed
         {
@@ -138,6 +148,9 @@ impl Session {
             );
             Ok(())
         });
+        if let Err(error) = sender.check_early_restrictions(&previous) {
+            self.report_warning(error);
+        }
         self.report_missing_commit(&delivery);
         report.delivery = Some(delivery);
         match acceptance_result
@@ -161,7 +174,7 @@ impl Session {
         keys: &[impl OperatorKey],
     ) -> Result<()> {
         let changes = [vec![signed.clone()], self.adoptions.clone()].concat();
-        changes.iter().try_for_each(check_length)?;
+        changes.iter().try_for_each(|signed| check_length(signed, MAX_CHANGE_BYTES))?;
         // The cluster file must not gain a change that the nodes refuse.
         let refusal = (*self.get_state()).clone().merge_submission(&changes).refused.pop();
         refusal.map_or(Ok(()), |(_, error)| Err(error))?;
@@ -169,10 +182,10 @@ impl Session {
         if let Some(file_changes) =
             file_changes.filter(|_| self.cluster_status.is_some() && !self.precedes_log())
         {
-            match self.commit_new_changes(changes.clone(), file_changes, keys).await {
-                Ok(()) => return Ok(()),
-                Err(error) if can_bypass_commit(change, &error) => commit_error = Some(error),
-                Err(error) => return Err(error),
+            commit_error =
+                self.commit_new_changes(changes.clone(), change, file_changes, keys).await?;
+            if commit_error.is_none() {
+                return Ok(());
             }
         }
         for _ in 0..MAX_CHECK_COUNT {
@@ -191,24 +204,35 @@ impl Session {
         Err(Error::Unavailable(format!("the checks of the change take longer than {max_age:?}")))
     }
 
+    /// Commits the undelivered ones of `file_changes`, and then `changes`, whose first has the body
+    /// `change`. Returns the error of the commit if `change` may take effect without one.
     async fn commit_new_changes(
         &mut self,
         changes: Vec<SignedChange>,
+        change: &Change,
         file_changes: &FileChanges,
         keys: &[impl OperatorKey],
-    ) -> Result<()> {
+    ) -> Result<Option<Error>> {
+        let intent = Intent::Change(change);
         if !file_changes.undelivered.is_empty() {
-            self.commit_file_changes(file_changes, None, keys).await?;
+            if let Err(error) = self.commit_file_changes(file_changes, None, intent, keys).await {
+                // Another change of the file must not hold back a replacement.
+                ensure!(change.is_pending_kind() || can_bypass_commit(change, &error), error);
+                return Ok(Some(error));
+            }
             self.deliver_state(None).await;
             *self = self.query_nodes().await?;
         }
-        self.commit_changes(changes, Origin::Submission, keys).await
+        match self.commit_changes(changes, Origin::Submission, intent, keys).await {
+            Err(error) if can_bypass_commit(change, &error) => Ok(Some(error)),
+            result => result.map(|()| None),
+        }
     }
 
     /// Any other change could build on a withheld one. A restriction needs only its operators.
     fn check_withheld_changes(&self, change: &Change, file_changes: &FileChanges) -> Result<()> {
         let Err(error) = file_changes.require_deliverable() else { return Ok(()) };
-        let kept = self.exclude_withheld(file_changes).get_state();
+        let kept = self.build_deliverable_state(file_changes);
         let has_operators = kept.get_operator_link() == self.get_state().get_operator_link();
         ensure!(change.is_restriction() && has_operators, error);
         self.report_warning(error);
@@ -292,16 +316,6 @@ fn can_bypass_commit(change: &Change, error: &Error) -> bool {
     }
 }
 
-/// A change that no body can carry would stay in the cluster file, and fail every later delivery.
-fn check_length(signed: &SignedChange) -> Result<()> {
-    let (length, limit) = (
-        serde_json::to_vec(signed).expect("a change is JSON").len(),
-        keymend_api::MAX_BODY_BYTES - 1024,
-    );
-    ensure!(length <= limit, Refusal::TooLong { length, limit });
-    Ok(())
-}
-
 /// Returns the nodes that `change` approves, if it has only the kinds of records of `node approve`.
 fn list_replaced_nodes(change: &Change) -> Vec<NodeId> {
     let Change::Records { records, .. } = change else { return Vec::new() };
@@ -325,7 +339,7 @@ fn concerns_node(change: &Change, node_id: NodeId) -> bool {
     })
 }
 
-fn names_node(change: &Change, node_id: NodeId) -> bool {
+pub(super) fn names_node(change: &Change, node_id: NodeId) -> bool {
     let Change::Records { records, .. } = change else { return false };
     records.iter().any(|record| match record {
         Record::Node(node) => node.node_id == node_id,

@@ -59,6 +59,9 @@ pub struct NodeStatus {
     /// The newest entries of the node's log: none before entry 0, and several after a fork (T11).
     #[serde(default)]
     pub log_heads: Vec<ChangeDigest>,
+    /// The entry that the node has locked, and that is not in its log yet (T11).
+    #[serde(default)]
+    pub locked_entry: Option<ChangeDigest>,
     /// The node's keys.
     pub keys: KeyCounts,
     /// The progress of repair since the node started.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keymend_crypto::identity::{PublicKey, SigningKey};
 
+use super::restriction::Subject;
 use super::{
     Change, ChangeError, ChangeHeader, ClientRecord, ClusterState, Grant, Incarnation, KeyStatus,
     KeyStatusRecord, Member, MoveRate, NodeRecord, OperatorName, OperatorSet, Record, SignedChange,
@@ -169,7 +170,7 @@ impl ClusterState {
         client.sequence += match previous {
             _ if client.grants.is_empty() => RESTRICTION_STEP,
             Some(previous) if !client.has_all_permissions_of(previous) => NARROWING_STEP,
-            _ => 1,
+            _ => 1 + self.count_repeated_restrictions(Subject::Client(client.public_key)),
         };
         Record::Client(client)
     }
@@ -189,6 +190,7 @@ impl ClusterState {
         let step = match status {
             KeyStatus::PendingDestruction { .. } if is_unscheduled => SCHEDULE_STEP,
             KeyStatus::Disabled | KeyStatus::Destroyed if is_unscheduled => RESTRICTION_STEP,
+            KeyStatus::Enabled => 1 + self.count_repeated_restrictions(Subject::Key(key_id)),
             _ => 1,
         };
         let sequence = previous.map_or(0, |record| record.sequence) + step;

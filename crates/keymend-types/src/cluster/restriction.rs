@@ -10,11 +10,11 @@ use keymend_crypto::identity::PublicKey;
 use super::log::{Log, LogPosition};
 use super::shared_map::{MutableMap, SharedMap};
 use super::view::RecordView;
-use super::{ClientRecord, KeyStatus, KeyStatusRecord, RESTRICTION_STEP, Record};
+use super::{ClientRecord, ClusterState, KeyStatus, KeyStatusRecord, RESTRICTION_STEP, Record};
 use crate::{ChangeDigest, KeyId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Subject {
+pub(super) enum Subject {
     Client(PublicKey),
     Key(KeyId),
 }
@@ -81,30 +81,54 @@ impl RestrictionTable {
     }
 }
 
-/// Returns the sequence number with which the restrictions in `history` end what precedes them, if
-/// their own numbers do not.
-fn compute_raised_sequence(history: &[RankedRecord], log: &Log) -> Option<u64> {
+/// The effect of the order of the log on the records of one subject.
+#[derive(Default)]
+struct Ranking {
+    /// The sequence number with which the restrictions end what precedes them, if their own do not.
+    raised_sequence: Option<u64>,
+    /// The restrictions after the last other record that have left the sequence number unchanged.
+    repetition_count: u64,
+}
+
+fn rank_records(history: &[RankedRecord], log: &Log) -> Ranking {
     const UNCOMMITTED: LogPosition = (u64::MAX, 0);
     let get_position = |record: &RankedRecord| {
         let positions = record.changes.iter().filter_map(|digest| log.get_position(digest));
         positions.min().unwrap_or(UNCOMMITTED)
     };
     let mut records: Vec<_> = history.iter().map(|record| (get_position(record), record)).collect();
-    records.sort_by_key(|(position, record)| (*position, record.effect));
-    let (mut highest_permit, mut highest_destruction, mut raised) = (0, 0, None);
-    for (_, RankedRecord { sequence, effect, .. }) in records {
+    records.sort_by_key(|(position, record)| (*position, record.effect, record.sequence));
+    let (mut highest_permit, mut highest_destruction, mut highest) = (0, 0, 0);
+    let mut ranking = Ranking::default();
+    for (_, &RankedRecord { mut sequence, effect, .. }) in records {
         match effect {
-            Effect::Permit => highest_permit = highest_permit.max(*sequence),
-            Effect::Destruction => highest_destruction = highest_destruction.max(*sequence),
+            Effect::Permit => highest_permit = highest_permit.max(sequence),
+            Effect::Destruction => highest_destruction = highest_destruction.max(sequence),
             Effect::Restriction
-                if *sequence < highest_permit && highest_destruction <= highest_permit =>
+                if sequence < highest_permit && highest_destruction <= highest_permit =>
             {
-                raised = Some(highest_permit.saturating_add(RESTRICTION_STEP));
+                sequence = highest_permit.saturating_add(RESTRICTION_STEP);
+                ranking.raised_sequence = Some(sequence);
             }
             Effect::Restriction => {}
         }
+        match (effect, sequence > highest) {
+            (Effect::Restriction, false) => ranking.repetition_count += 1,
+            (Effect::Permit | Effect::Destruction, true) => ranking.repetition_count = 0,
+            _ => {}
+        }
+        highest = highest.max(sequence);
     }
-    raised
+    ranking
+}
+
+impl ClusterState {
+    /// Returns what a grant or an enabling of `subject` adds to its sequence number, so that every
+    /// further restriction outdates it, even one that leaves the subject's number unchanged.
+    pub(super) fn count_repeated_restrictions(&self, subject: Subject) -> u64 {
+        let history = self.records.restrictions.histories.get(&subject);
+        history.map_or(0, |history| rank_records(history, &self.log).repetition_count)
+    }
 }
 
 impl RecordView {
@@ -113,7 +137,8 @@ impl RecordView {
         for subject in std::mem::take(&mut self.restrictions.changed_subjects) {
             let history =
                 self.restrictions.histories.get(&subject).filter(|records| records.len() > 1);
-            let Some(sequence) = history.and_then(|history| compute_raised_sequence(history, log))
+            let Some(sequence) =
+                history.and_then(|history| rank_records(history, log).raised_sequence)
             else {
                 continue;
             };

@@ -11,8 +11,8 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use keymend_admin::{
-    ChangeReport, Overrides, Session, SubmitError, check_approval, compute_schedule_times,
-    get_unix_time_ms,
+    ChangeReport, Error, Overrides, Refusal, Session, SubmitError, check_approval,
+    compute_schedule_times, get_unix_time_ms, is_cancellation,
 };
 use keymend_api::WriteMode;
 use keymend_protocol::cluster::{
@@ -183,6 +183,50 @@ impl ApprovalArguments {
 
     /// Describes `change`, writes it to the proposal file, or submits it.
     pub async fn apply_change(
+        &self,
+        context: &Context,
+        session: &Session,
+        change: Change,
+    ) -> Result<()> {
+        match is_cancellation(&change, &session.get_state()) {
+            true => self.apply_cancellation(context, session, &change).await,
+            false => self.approve_change(context, session, change).await,
+        }
+    }
+
+    /// P10: neither a withheld change nor a failing lock blocks the cancellation of a destruction.
+    /// Its approvers abandon such a lock in the same change.
+    async fn apply_cancellation(
+        &self,
+        context: &Context,
+        session: &Session,
+        change: &Change,
+    ) -> Result<()> {
+        let session = session.bypass_withheld_changes(change).await;
+        let state = session.get_state();
+        let propose_again = |record: &Record| match record {
+            Record::KeyStatus(key) => state.propose_key_status(key.key_id, key.status),
+            other => other.clone(),
+        };
+        let mut records: Vec<_> = change.get_records().iter().map(propose_again).collect();
+        // A lock that outlasts the approvals of a proposal is not that of a running command.
+        if self.is_proposal() && !change.is_restriction() {
+            records.extend(session.list_locked_entries().into_iter().map(Record::OverrideLock));
+        }
+        let result =
+            self.approve_change(context, &session, session.build_change(records.clone())).await;
+        let error = result.as_ref().err().and_then(|error| error.downcast_ref());
+        let Some(Error::Refused(Refusal::FailedLock { entry, reason })) = error else {
+            return result;
+        };
+        context.output.print_note(format_args!(
+            "Abandoning the entry {entry} of an interrupted command: {reason}."
+        ));
+        records.push(Record::OverrideLock(*entry));
+        self.approve_change(context, &session, session.build_change(records)).await
+    }
+
+    async fn approve_change(
         &self,
         context: &Context,
         session: &Session,

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::{Args, Subcommand};
+use futures_util::future::join_all;
+use keymend_admin::cluster_status::get_live_nodes;
 use keymend_admin::description::{describe_operator, describe_target};
 use keymend_admin::text::format_timestamp;
 use keymend_admin::{OperatorKey, find_replaced_client, get_unix_time_ms};
@@ -65,6 +67,18 @@ enum Command {
     List,
 }
 
+/// Sends every node only the freezes `changes`. T10: the session checks the file's other changes.
+async fn send_freezes(client: Client, changes: Vec<SignedChange>) {
+    client.merge_changes(&changes);
+    let (state, digests) = (
+        client.get_cluster_state(),
+        Vec::from_iter(changes.iter().map(SignedChange::compute_digest)),
+    );
+    let is_freeze = |digest: &_| digests.contains(digest);
+    join_all(get_live_nodes(&state).map(|node| client.upload_state(node.node_id, &[], is_freeze)))
+        .await;
+}
+
 impl Arguments {
     pub async fn run(mut self, context: &Context) -> Result<()> {
         if matches!(self.command, Command::List) {
@@ -88,9 +102,7 @@ impl Arguments {
                 for target in targets {
                     changes.push(self.sign_freeze(&state, &key, target)?);
                 }
-                let changes = changes.clone();
-                // T10: only the session checks the other changes of the file.
-                tokio::spawn(async move { client.submit_changes(changes).await });
+                tokio::spawn(send_freezes(client, changes.clone()));
             }
         }
         let session = context.open_session(self.offline).await?;

@@ -1,5 +1,8 @@
 //! T11 to T14: the commit of changes, and what works without a quorum of nodes.
 
+mod interruptions;
+mod locks;
+
 use std::process::Output;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -76,6 +79,12 @@ async fn fetch_node_state(cluster: &LocalCluster, node_id: u32) -> ClusterState 
 async fn leave_lock(workspace: &Workspace, records: Vec<Record>) -> SignedChange {
     let (state, keys) = (workspace.load_state(), workspace.load_operator_keys());
     let signed = state.sign_change(&state.propose_records(records), &keys, get_unix_time_ms());
+    certify_change(workspace, signed).await.pop().unwrap()
+}
+
+/// Returns the changes and, last, the certified entry that commits `signed`. No node gets those.
+async fn certify_change(workspace: &Workspace, signed: SignedChange) -> Vec<SignedChange> {
+    let (state, keys) = (workspace.load_state(), workspace.load_operator_keys());
     let (client, mut committer) =
         (Client::new(state.clone(), None, Default::default()), Committer::new(vec![signed]));
     let CommitStep::Sign { mut entry, round, .. } =
@@ -84,12 +93,12 @@ async fn leave_lock(workspace: &Workspace, records: Vec<Record>) -> SignedChange
         panic!()
     };
     entry.add_submission(&keys[0], round);
-    let mut step = committer.send_attempt(entry.clone());
+    let mut step = committer.send_attempt(entry);
     while let CommitStep::Send { voters, request } = step {
         step = client.collect_votes(&mut committer, &state, &voters, &request).await;
     }
-    assert!(matches!(step, CommitStep::Deliver(_)), "{step:?}");
-    entry
+    let CommitStep::Deliver(items) = step else { panic!("{step:?}") };
+    items
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -38,7 +38,7 @@ fn build_approval(workspace: &Workspace, name: &str) -> String {
 #[tokio::test(flavor = "multi_thread")]
 async fn cancelled_destruction_from_an_outdated_file_erases_nothing() {
     let workspace = Workspace::new();
-    let _cluster = workspace.start_cluster(5).await;
+    let cluster = workspace.start_cluster(5).await;
     let key_id = workspace.run_command("key create --scheme ed25519");
     let key = format!("{key_id} {APPROVAL}");
     workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1s"));
@@ -50,7 +50,11 @@ async fn cancelled_destruction_from_an_outdated_file_erases_nothing() {
     workspace.run_command(&format!(
         "{outdated} proposal submit --operator-key operator-1.key destroy.proposal --offline"
     ));
-    workspace.run_command(&format!("{outdated} {SYNC}"));
+    workspace.expect_error(1, &format!("{outdated} {SYNC}"), "disagree on the history of key");
+    // The cancellation also outranks a destruction that is committed without any check.
+    let state = keymend_api::ClusterFile::load_state(workspace.get_path("outdated.json")).unwrap();
+    let (_, destruction) = state.list_uncommitted_changes().next().unwrap();
+    assert_eq!(cluster.submit_change(destruction.clone()).await.unwrap().stored.len(), 5);
     workspace.run_command(&format!("sign {key_id} --message 00"));
 }
 
@@ -217,8 +221,8 @@ async fn sync_names_a_change_of_the_cluster_file_that_the_nodes_refuse() {
     let abandoned = build_approval(&workspace, "abandoned");
     workspace
         .run_command(&format!("--cluster outdated.json {abandoned} --offline --accept-key-loss"));
-    for expected in ["already has an incarnation 2", "start no node with"] {
-        workspace.expect_error(4, "--cluster outdated.json cluster sync", expected);
+    for expected in ["disagree on the history of node 5", "--discard-withheld"] {
+        workspace.expect_error(1, "--cluster outdated.json cluster sync", expected);
     }
 }
 

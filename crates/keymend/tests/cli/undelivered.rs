@@ -1,8 +1,13 @@
 //! T10: changes that only a cluster file has, as after a restore of all disks.
 
+mod outdated;
+
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use keymend_admin::{Session, SessionOptions};
 use keymend_api::{ClusterFile, read_key_file};
+use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{KeyStatus, Record};
 
@@ -14,15 +19,22 @@ async fn sync_withholds_the_third_of_three_single_fencings() {
     let workspace = Workspace::new();
     let (cluster, key_id) = start_populated_cluster(&workspace).await;
     workspace.write_file("initial.json", workspace.read_file("cluster.json"));
-    let (state, public_key) =
-        (cluster.get_cluster_state(), cluster.get_client_key().get_public_key());
+    let (state, client_key) = (cluster.get_cluster_state(), cluster.get_client_key());
     for node_id in (1..=3).map(NodeId) {
+        let public_key = SigningKey::generate(&mut rand::rng()).get_public_key();
         cluster
             .sign_records(vec![state.propose_incarnation(node_id, public_key, 1)])
             .await
             .unwrap();
     }
-    workspace.expect_error(1, "cluster sync", "fencing node 1, 2, 3 leaves 20 keys");
+    workspace.expect_error(1, "cluster sync", "--fence-running");
+    let load_inspection_key = Arc::new(move || Ok(client_key.clone()));
+    let options = SessionOptions { load_inspection_key, ..Default::default() };
+    let mut session =
+        Session::open_file(workspace.get_path("cluster.json"), options).await.unwrap();
+    session.overrides.fence_running = true;
+    let error = session.sync_nodes(&[] as &[SigningKey]).await.1.unwrap_err().to_string();
+    assert!(error.contains("fencing node 1, 2, 3 leaves 20 keys"), "{error}");
     workspace.run_command(&format!("sign {key_id} --message 00 --cluster initial.json"));
 }
 

@@ -31,6 +31,8 @@ pub struct Committer {
     highest_round: u64,
     /// The reported lock with the highest round.
     lock: Option<Lock>,
+    /// The index at which the voters are asked for a lock, even if nothing else is to be committed.
+    probed_index: Option<u64>,
     /// The uncommitted changes of others that the voters have refused.
     refused_changes: BTreeSet<ChangeDigest>,
     /// The changes that the voters required, with the attempt count at that time.
@@ -99,6 +101,10 @@ pub enum CommitError {
 }
 
 impl Committer {
+    /// A request carries changes that voters can have already only up to this length of all its bodies.
+    /// The caller delivers larger ones before the attempt.
+    pub const MAX_CARRIED_BYTES: usize = 1 << 20;
+
     /// Commits `changes` in one entry, together with the uncommitted changes of the caller's state.
     pub fn new(changes: Vec<SignedChange>) -> Self {
         Self {
@@ -110,10 +116,16 @@ impl Committer {
             index: 0,
             highest_round: 0,
             lock: None,
+            probed_index: None,
             refused_changes: BTreeSet::new(),
             unlisted_changes: BTreeMap::new(),
             attempt: None,
         }
+    }
+
+    /// Lets a committer without changes finish the entry that a voter has locked at `index`.
+    pub fn probe_lock(&mut self, index: u64) {
+        self.probed_index = Some(index);
     }
 
     /// Returns whether a voter may have locked the changes, so that another submitter finishes them.
@@ -128,7 +140,9 @@ impl Committer {
         let (listed, mut changes) = self.list_changes(state, &own_changes);
         let is_finished = self.has_committed
             || !self.changes.is_empty()
-            || (listed.is_empty() && state.get_log_heads().len() < 2);
+            || (listed.is_empty()
+                && state.get_log_heads().len() < 2
+                && self.probed_index != Some(state.get_next_log_index()));
         if own_changes.is_empty() && is_finished {
             return CommitStep::Done;
         }
@@ -156,6 +170,7 @@ impl Committer {
             effective_changes
                 .retain(|signed| state.get_portable_change(&signed.compute_digest()).is_none());
         }
+        limit_carried_changes(state, &mut changes);
         let remove_submission = |signed: &SignedChange| {
             let digest = signed.compute_digest();
             // A lock's changes have been sent with their signatures.
@@ -274,7 +289,7 @@ impl Committer {
 
     /// Ends a phase that has too few votes.
     pub fn finish_phase(&mut self, state: &ClusterState) -> CommitStep {
-        let Some(OpenAttempt { voters, votes, refusals, .. }) = self.attempt.take() else {
+        let Some(OpenAttempt { voters, request, votes, refusals, .. }) = self.attempt.take() else {
             return self.plan_retry();
         };
         let (available_count, quorum) = (votes.len() + refusals.len(), voters.quorum);
@@ -307,6 +322,11 @@ impl Committer {
                 | VoteRefusal::OperatorRemoved => final_refusals.push((node_id, refusal)),
                 _ => {}
             }
+        }
+        // No voter accepts an entry without changes, so such an attempt only finds locks.
+        let is_probe = |entry: LogEntry| entry.changes.is_empty() && entry.parents.len() < 2;
+        if request.attempt.parse_entry().is_ok_and(is_probe) {
+            return if self.lock.is_some() { self.plan_retry() } else { CommitStep::Done };
         }
         let spare_count = available_count - quorum;
         if final_refusals.len() > spare_count {
@@ -371,6 +391,28 @@ impl Committer {
     fn plan_retry(&self) -> CommitStep {
         CommitStep::Retry(RETRY_DELAY_STEP * self.attempt_count)
     }
+}
+
+/// Keeps those of `changes` that `state` lacks, and the others up to [`Committer::MAX_CARRIED_BYTES`].
+///
+/// T14: only a request spreads an omitted change, so one of any length can travel alone.
+fn limit_carried_changes(state: &ClusterState, changes: &mut Vec<SignedChange>) {
+    let is_valid =
+        |signed: &SignedChange| state.get_changes().contains_key(&signed.compute_digest());
+    let is_new = |signed: &SignedChange| {
+        !is_valid(signed) && state.get_omitted_change(&signed.compute_digest()).is_none()
+    };
+    let new_changes = changes.iter().filter(|signed| is_new(signed));
+    let mut byte_count: usize = new_changes.map(|signed| signed.body.len()).sum();
+    changes.retain(|signed| {
+        if is_new(signed) {
+            return true;
+        }
+        let is_carried = byte_count + signed.body.len() <= Committer::MAX_CARRIED_BYTES
+            || (byte_count == 0 && !is_valid(signed));
+        byte_count += if is_carried { signed.body.len() } else { 0 };
+        is_carried
+    });
 }
 
 impl OpenAttempt {

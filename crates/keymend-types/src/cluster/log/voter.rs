@@ -79,6 +79,12 @@ impl ClusterState {
         self.vote_record.as_ref()
     }
 
+    /// Returns the entry that the node has locked, until its log has an entry with that index.
+    pub fn get_open_lock(&self) -> Option<&Lock> {
+        let record = self.vote_record.as_ref()?;
+        record.lock.as_ref().filter(|_| record.index >= self.get_next_log_index())
+    }
+
     /// Takes the newest of the vote records among `changes`, which are from the node's own disk.
     pub fn restore_vote_record(&mut self, changes: &[SignedChange]) -> Result<(), ChangeError> {
         for signed in changes.iter().filter(|signed| signed.is_vote_record()) {
@@ -112,6 +118,12 @@ impl ClusterState {
             let expires_at = now + PRIORITY_DURATION;
             *priority =
                 SuccessorPriority { operators: successors, round: attempt.round, expires_at };
+        }
+        // An operator who has nothing to commit asks for the lock with an entry without changes.
+        if let Some(lock) =
+            self.get_open_lock().filter(|_| entry.changes.is_empty() && verdict.is_err())
+        {
+            return Err(VoteRefusal::Locked { lock: lock.clone().into() });
         }
         let overridden = verdict?;
         // The log can have grown since the check.

@@ -1,6 +1,6 @@
 //! `keymend cluster status`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::{Duration, Instant};
 
@@ -8,13 +8,14 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use console::Term;
 use keymend_admin::cluster_status::{ClusterStatus, NO_NODES_MESSAGE, find_waiting_hosts};
+use keymend_admin::describe_locked_entries;
 use keymend_admin::risk::{can_overlook_keys, list_isolated_nodes};
 use keymend_client::Client;
 use keymend_crypto::HOLDER_COUNT;
 use keymend_node::AUDIT_WARNING_DAYS;
 use keymend_protocol::api::{NodeStatus, RecoveryStatus};
 use keymend_protocol::cluster::{ClusterState, FreezeTarget, count_placeable};
-use keymend_protocol::{ClusterId, NodeId};
+use keymend_protocol::{ChangeDigest, ClusterId, NodeId};
 use serde::Serialize;
 
 use crate::commands::node::describe_block_reason;
@@ -64,6 +65,10 @@ struct ClusterReport {
     needs_rotation: bool,
     /// The changes that no entry of the log lists yet (T11).
     uncommitted_count: usize,
+    /// The changes of the cluster file that the reachable nodes lack (T10).
+    undelivered_count: usize,
+    /// The entries that voters have locked, and that no log has yet (T11).
+    locked_entries: BTreeSet<ChangeDigest>,
     /// The most freezes that any reachable node has in force (T9).
     freeze_count: usize,
     active_layouts: Vec<u32>,
@@ -175,6 +180,10 @@ impl ClusterReport {
             cluster_version: state.get_cluster_version().to_string(),
             needs_rotation: state.accepts_old_proposals(),
             uncommitted_count: state.list_uncommitted_changes().count(),
+            undelivered_count: (cluster_status.list_undelivered_changes(state).iter())
+                .filter(|digest| state.get_changes().contains_key(digest))
+                .count(),
+            locked_entries: cluster_status.list_locked_entries(state),
             freeze_count: statuses().map(|status| status.freeze_count).max().unwrap_or(0),
             active_layouts: state
                 .get_active_layouts()
@@ -336,6 +345,16 @@ impl fmt::Display for ClusterReport {
                 "\nUncommitted changes: {}; `keymend cluster sync --operator-key FILE` commits them.",
                 self.uncommitted_count
             )?;
+        }
+        if self.undelivered_count > 0 {
+            writeln!(
+                formatter,
+                "\nChanges that only the cluster file has: {}; `keymend cluster sync` checks and delivers them.",
+                self.undelivered_count
+            )?;
+        }
+        if !self.locked_entries.is_empty() {
+            writeln!(formatter, "\n{}", describe_locked_entries(&self.locked_entries))?;
         }
         if self.needs_rotation {
             writeln!(

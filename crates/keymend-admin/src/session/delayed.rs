@@ -1,0 +1,154 @@
+//! T10: the check of the changes that an earlier command has left in a lock or in the cluster file.
+//!
+//! They get the checks of a submission, since other changes and faults may have passed them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keymend_types::cluster::{Change, KeyStatus, Record, SignedChange};
+use keymend_types::{ChangeDigest, KeyId};
+
+use super::Session;
+use crate::checks::fencing::list_fenced_nodes;
+use crate::checks::schedule::list_schedules;
+use crate::checks::{Predecessors, Route, plan_routed_change};
+use crate::{Error, Overrides, Refusal, Result, get_unix_time_ms};
+
+/// What the present command was asked to do.
+#[derive(Clone, Copy)]
+pub(super) enum Intent<'a> {
+    /// To deliver the cluster file.
+    Sync,
+    /// To submit this change.
+    Change(&'a Change),
+    /// Neither.
+    Other,
+}
+
+impl Intent<'_> {
+    /// P10: an erasure cannot be undone, so no command completes one as a side effect. Whoever
+    /// interrupts `key destroy` before its commit may have meant to keep the key.
+    fn check_destructions(self, change: &Change, route: Route) -> Result<(), Refusal> {
+        let requested = match self {
+            Self::Sync if route != Route::Lock => return Ok(()),
+            Self::Change(own) => list_destroyed_keys(own).collect(),
+            _ => BTreeSet::new(),
+        };
+        let command = match route {
+            Route::Lock => "`keymend key destroy`",
+            _ => "`keymend cluster sync`",
+        };
+        match list_destroyed_keys(change).find(|key_id| !requested.contains(key_id)) {
+            Some(key_id) => Err(Refusal::UnrequestedDestruction { key_id, command }),
+            None => Ok(()),
+        }
+    }
+}
+
+fn list_destroyed_keys(change: &Change) -> impl Iterator<Item = KeyId> {
+    change.get_records().iter().filter_map(|record| match record {
+        Record::KeyStatus(key) if key.status == KeyStatus::Destroyed => Some(key.key_id),
+        _ => None,
+    })
+}
+
+impl Session {
+    /// Checks those of `changes` that `predecessors` lack, and adds the ones that pass to those.
+    /// Returns the error of each other one.
+    ///
+    /// T13: restrictions come first, so that each outdates the grants that were made without it.
+    pub(super) async fn check_delayed_changes(
+        &self,
+        predecessors: &mut Predecessors,
+        changes: &[SignedChange],
+        select_route: impl Fn(&Change) -> Route,
+        intent: Intent<'_>,
+    ) -> BTreeMap<ChangeDigest, Error> {
+        let (mut pending, mut errors) = (Vec::new(), BTreeMap::new());
+        for signed in changes {
+            let digest = signed.compute_digest();
+            match signed.parse_body() {
+                _ if predecessors.state.get_changes().contains_key(&digest) => {}
+                Ok(change) => pending.push((signed, change)),
+                Err(error) => drop(errors.insert(digest, error.into())),
+            }
+        }
+        pending.sort_by_key(|(signed, change)| {
+            (!change.is_restriction(), signed.submission.map(|signature| signature.submitted_at_ms))
+        });
+        // The times only save passes: a change that precedes its predecessor is checked again.
+        loop {
+            let (pending_count, mut failed) = (pending.len(), Vec::new());
+            for (signed, change) in pending {
+                let (digest, route) = (signed.compute_digest(), select_route(&change));
+                match self.add_delayed_change(predecessors, signed, &change, route, intent).await {
+                    Ok(()) => drop(errors.remove(&digest)),
+                    Err(error) => {
+                        errors.insert(digest, error);
+                        failed.push((signed, change));
+                    }
+                }
+            }
+            if failed.len() == pending_count {
+                return errors;
+            }
+            pending = failed;
+        }
+    }
+
+    /// Checks `signed`, whose body is `change`, and adds it to `predecessors`.
+    async fn add_delayed_change(
+        &self,
+        predecessors: &mut Predecessors,
+        signed: &SignedChange,
+        change: &Change,
+        route: Route,
+        intent: Intent<'_>,
+    ) -> Result<()> {
+        intent.check_destructions(change, route)?;
+        let mut snapshot = self.create_snapshot();
+        self.add_share_risk(&mut snapshot, predecessors.fencings.iter().chain([change])).await;
+        if list_schedules(change).next().is_some() {
+            snapshot.node_time_ms = self.fetch_node_time_ms().await;
+        }
+        let fence_running = self.may_fence_running(change, intent);
+        let overrides = Overrides { fence_running, skip_host_check: true, ..Overrides::default() };
+        let plan_change = |snapshot: &_| {
+            plan_routed_change(snapshot, predecessors, signed, route, overrides, get_unix_time_ms())
+        };
+        let mut checked = plan_change(&snapshot)?;
+        let is_fencing = !list_fenced_nodes(change.get_records(), &snapshot.state).is_empty();
+        if is_fencing {
+            self.announce_fencing(&mut snapshot, signed, change).await?;
+            checked = plan_change(&snapshot)?;
+        }
+        let mut state = predecessors.state.clone();
+        let refusal = state.merge_changes(std::slice::from_ref(signed)).refused.pop();
+        // The voters have verified the changes of an entry, which can list omitted ones (T14).
+        if route == Route::ClusterFile {
+            refusal.map_or(Ok(()), |(_, error)| Err(error))?;
+            // T13: entry 0 orders none of its changes, so such a restriction would never be in force.
+            let is_outranked = change.is_restriction()
+                && state.get_log_heads().is_empty()
+                && !change.get_records().iter().all(|record| state.is_record_in_force(record));
+            ensure!(!is_outranked, Refusal::OutrankedRestriction);
+        }
+        checked.accepted_risks.iter().for_each(|risk| self.report_warning(risk));
+        predecessors.state = state;
+        predecessors.fencings.extend(is_fencing.then(|| change.clone()));
+        Ok(())
+    }
+
+    /// T8: returns whether `change` may fence nodes that still answer. Its approvers have accepted any
+    /// loss on those, or this command has `--fence-running` for them.
+    fn may_fence_running(&self, change: &Change, intent: Intent<'_>) -> bool {
+        let (records, state) = (change.get_records(), self.get_state());
+        let is_waived = |node_id| match intent {
+            Intent::Change(own) => list_fenced_nodes(own.get_records(), &state).contains(node_id),
+            _ => true,
+        };
+        list_fenced_nodes(records, &state).iter().all(|node_id| {
+            records.contains(&Record::AcceptKeyLoss(*node_id))
+                || (self.overrides.fence_running && is_waived(node_id))
+        })
+    }
+}

@@ -1,0 +1,187 @@
+//! P10, T10, T13: the changes of a cluster file that other changes have passed.
+
+use std::process::Command;
+
+use keymend_protocol::NodeId;
+use keymend_testbed::LocalCluster;
+
+use crate::approval::build_enrollment;
+use crate::commits::SYNC;
+use crate::fencing::restart_node;
+use crate::support::{APPROVAL, Workspace};
+
+const OUTDATED: &str = "--cluster outdated.json";
+
+fn read_client_status(workspace: &Workspace, name: &str) -> serde_json::Value {
+    let mut list = workspace.run_json("client list");
+    let mut clients = list["clients"].as_array_mut().unwrap().iter_mut();
+    clients.find(|client| client["name"] == name).unwrap()["status"].take()
+}
+
+/// Stops all nodes, replaces each directory `{target}-N` with a copy of `{source}-N`, and starts them.
+async fn copy_disks(workspace: &Workspace, cluster: &LocalCluster, source: &str, target: &str) {
+    for node_id in cluster.get_node_ids() {
+        cluster.kill_node(node_id).await.unwrap();
+        let [source, target] =
+            [source, target].map(|name| workspace.get_path(&format!("{name}-{node_id}")));
+        if target.exists() {
+            std::fs::remove_dir_all(&target).unwrap();
+        }
+        assert!(Command::new("cp").arg("-a").args([source, target]).status().unwrap().success());
+    }
+    for node_id in cluster.get_node_ids() {
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    workspace.run_command(&format!("cluster status --wait 5m {OUTDATED}"));
+}
+
+/// The nodes have lost three entries. The first passes, and the last has a revocation.
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_entries_deliver_their_restrictions_and_fence_no_running_node() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command(&format!("{} {APPROVAL}", build_enrollment(&workspace, "vendor")));
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    copy_disks(&workspace, &cluster, "node", "backup").await;
+    workspace.run_command(&format!("{} {APPROVAL}", build_enrollment(&workspace, "wallet")));
+    let public_key = workspace.run_command("client keygen host.key");
+    workspace.run_command(&format!(
+        "node approve 1 --public-key {public_key} --fence-running --skip-host-check {APPROVAL}"
+    ));
+    workspace.run_with_code(4, &format!("client revoke vendor {APPROVAL}"));
+    let lost_file = workspace.read_file("cluster.json");
+    copy_disks(&workspace, &cluster, "backup", "node").await;
+    workspace.write_file("lost.json", lost_file);
+    workspace.write_file("cluster.json", workspace.read_file("outdated.json"));
+
+    workspace.expect_error(1, "cluster sync --cluster lost.json", "--fence-running");
+    assert_eq!(read_client_status(&workspace, "vendor"), "revoked");
+    workspace.run_command(&format!("{SYNC} --discard-withheld --cluster lost.json"));
+    assert_eq!(read_client_status(&workspace, "wallet"), "active");
+    workspace.run_command("cluster status --wait 5m");
+    assert_eq!(cluster.get_exit_status(NodeId(1)), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outdated_revocation_outranks_the_history_in_the_first_entry() {
+    for is_started_with_file in [false, true] {
+        let workspace = Workspace::new();
+        let cluster = workspace.start_cluster(5).await;
+        let (state, public_key) =
+            (cluster.get_cluster_state(), cluster.get_client_key().get_public_key());
+        let client = state.get_clients()[&public_key].clone();
+        workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+        for grants in [Vec::new(), client.grants] {
+            let record =
+                cluster.get_cluster_state().propose_client(public_key, client.name.clone(), grants);
+            cluster.sign_records(vec![record]).await.unwrap();
+            workspace.run_command("cluster sync");
+        }
+        assert!(workspace.load_state().get_log_heads().is_empty());
+        let revocation = format!("client revoke {} {OUTDATED} {APPROVAL}", client.name);
+        workspace.run_command(&format!("{revocation} --offline"));
+        if is_started_with_file {
+            cluster.kill_node(NodeId(1)).await.unwrap();
+            workspace.write_file("cluster.json", workspace.read_file("outdated.json"));
+            cluster.copy_cluster_file(NodeId(1)).unwrap();
+            restart_node(&workspace, &cluster, 1).await;
+            workspace.run_command("cluster status --wait 5m");
+            workspace.expect_error(1, &format!("{SYNC} {OUTDATED}"), "NOT IN FORCE");
+            workspace.run_command(&revocation);
+        } else {
+            workspace.expect_error(
+                1,
+                &format!("cluster sync {OUTDATED}"),
+                "a later grant outranks",
+            );
+            workspace.run_command(&format!("{SYNC} {OUTDATED}"));
+        }
+        assert_eq!(read_client_status(&workspace, &client.name), "revoked");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_further_restriction_outdates_a_proposed_grant() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let enrollment = build_enrollment(&workspace, "vendor");
+    workspace.run_command(&format!("{enrollment} {APPROVAL}"));
+    let outdated_file = workspace.read_file("cluster.json");
+    let key = format!("{key_id} --allow-unconfirmed");
+    for (restriction, grant) in [
+        ("client revoke vendor".into(), enrollment),
+        (format!("key disable {key}"), format!("key enable {key}")),
+    ] {
+        workspace.run_command(&format!("{restriction} {APPROVAL}"));
+        // The offline restrictions all have the same sequence number.
+        for _ in 0..2 {
+            workspace.run_command(&format!("{grant} --propose grant.proposal {APPROVAL}"));
+            workspace.write_file("outdated.json", &outdated_file);
+            workspace.run_command(&format!("{restriction} --offline {OUTDATED} {APPROVAL}"));
+            workspace.run_command(&format!("{SYNC} {OUTDATED}"));
+            let submission = "proposal submit grant.proposal --operator-key operator-1.key";
+            workspace.expect_error(1, submission, "disagree on the history");
+            std::fs::remove_file(workspace.get_path("grant.proposal")).unwrap();
+        }
+        workspace.run_command(&format!("{grant} {APPROVAL}"));
+    }
+    workspace.run_command(&format!("sign {key_id} --message 00 --client-key vendor.key"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn offline_drain_that_another_layout_has_passed_is_withheld() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(7).await;
+    workspace.run_command(SYNC);
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&format!("layout drain 7 --offline {OUTDATED} {APPROVAL}"));
+    workspace.run_command(&format!("layout drain 6 {APPROVAL}"));
+    workspace.expect_error(1, &format!("{SYNC} {OUTDATED}"), "history of the layout");
+    workspace.run_command(SYNC);
+    assert_eq!(workspace.load_state().get_active_layouts().count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn offline_change_that_some_nodes_have_is_committed() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(7).await;
+    workspace.run_command(SYNC);
+    // The quorum is 5.
+    for node_count in [1, 3] {
+        workspace.run_command(&format!("layout set-rate {node_count} --offline {APPROVAL}"));
+        (1..=node_count).for_each(|id| cluster.copy_cluster_file(NodeId(id)).unwrap());
+        workspace.run_with_code(4, "cluster sync");
+        assert_eq!(workspace.run_json(SYNC)["is_committed"], true);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn list_shows_no_restriction_that_only_the_file_has() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.run_command(&format!("{} {APPROVAL}", build_enrollment(&workspace, "vendor")));
+    let report = workspace.run_json(&format!("client revoke vendor --offline {APPROVAL}"));
+    let (list, message) = workspace.run_with_code(4, "client list");
+    assert!(list.contains("vendor") && !list.contains("revoked"), "{list}");
+    assert!(message.contains(&report["digest"].as_str().unwrap()[..32]), "{message}");
+    assert_eq!(workspace.run_json("cluster status")["undelivered_count"], 1);
+    workspace.run_command("cluster sync");
+    assert_eq!(read_client_status(&workspace, "vendor"), "revoked");
+}
+
+/// T7: the stopped holder delays the erasure.
+#[tokio::test(flavor = "multi_thread")]
+async fn offline_cancellation_that_the_destruction_has_passed_is_delivered() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let key = format!("{key_id} {APPROVAL}");
+    workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1ms"));
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&format!("key enable {key} --offline {OUTDATED}"));
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.run_with_code(4, &format!("key destroy {key}"));
+    workspace.run_with_code(4, &format!("{SYNC} {OUTDATED}"));
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
