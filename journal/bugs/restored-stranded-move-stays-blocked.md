@@ -41,3 +41,4 @@ for it, and with that the checks for stranded and released creations. `check_res
 **Mixed cluster.** A recipient of 0.2.0-alpha.4 refuses the dealing, so such a key converges once its 5 holders are upgraded.
 
 **Test.** `mixed_backups::key_converges_from_backups_of_an_unsettled_move_in_a_retired_layout` was the expected failure, and failed before the fix.
+`ordered_versions::plan_with_a_forged_settle_certificate_of_a_held_version_is_refused` covers the forged certificate.

@@ -67,6 +67,12 @@ impl Context {
         self.keys.erased.find_in_force(key_id).is_some()
     }
 
+    /// K4: returns the certificate of `key_id`, if the node has nothing else of that key. It still shows
+    /// an erasure after a cancellation that came too late.
+    pub(crate) fn find_sole_certificate(&self, key_id: &KeyId) -> Option<&Arc<ErasureCertificate>> {
+        self.keys.erased.find_latest(key_id).filter(|_| !super::has_entry(self, key_id))
+    }
+
     /// Takes over a verified `certificate`, unless the key has one that is in force.
     pub(crate) fn insert_erasure_certificate(&mut self, certificate: Arc<ErasureCertificate>) {
         let key_id = certificate.destruction.key_id;

@@ -17,7 +17,10 @@ const MAX_VERSION_LEAD_MS: u64 = 86_400_000;
 
 /// Returns whether this node should hold the version of `row`, or holds one that it has replaced.
 fn is_row_relevant(context: &Context, row: &Row, entry: &KeyEntry) -> bool {
-    context.is_responsible_for_row(row)
+    // T7: a cancellation after the erasure revives no row. If 3 shares remain, their holders list them.
+    let certificate = context.find_sole_certificate(&row.key_id);
+    let is_erased = certificate.is_some_and(|certificate| row.rank.0 <= certificate.layout);
+    (context.is_responsible_for_row(row) && !is_erased)
         || (entry.get_settled().is_some() && context.cluster.get_layout(row.rank.0).is_some())
 }
 

@@ -178,6 +178,10 @@ impl Reconciler {
         if let Some(certificate) = context.keys.erased.find_in_force(&key_id).cloned() {
             return context.send_message(sender, ErasureMessage::Certificates(vec![certificate]));
         }
+        // K4: a replacement inherits the certificate of an erasure that preceded its cancellation.
+        if let Some(certificate) = context.find_sole_certificate(&key_id).cloned() {
+            context.send_message(sender, ErasureMessage::Certificates(vec![certificate]));
+        }
         let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
         // V1, R7: a share in a view can authorize an erasure. An invalid one will stop this node.
         if entry.finish_checks().is_err() {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::{ErrorCode, KeyState, Operation};
+use keymend_protocol::api::{ErrorCode, KeyState, Operation, Response};
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::erasure::ErasureMessage;
 use keymend_protocol::key::{Destruction, Endorsement, ErasureCertificate};
@@ -530,6 +530,42 @@ fn certificate_of_an_intermediate_layout_ends_a_restored_share() {
     cluster.wait_until("the restored share is erased", |cluster| {
         list_shares(cluster, restored, key_id).is_empty()
     });
+}
+
+/// S7: the key is enabled and has a row, but the erasure has removed every settle certificate.
+#[test]
+fn listing_is_determined_after_a_cancellation_that_follows_the_erasure() {
+    let (mut cluster, key, key_id, holders @ [entry_node, ..]) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    cluster.run_for(5 * SECOND);
+    cluster.schedule_destruction(key_id);
+    let cancellation = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    wait_for_erasure(&mut cluster, key_id);
+    let check_listing = |cluster: &mut Cluster| {
+        cluster.run_for(60 * SECOND);
+        let listing =
+            Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 100 };
+        let request = cluster.create_request(listing);
+        let Ok(Response::KeyPage(page)) = cluster.execute_request(entry_node, request) else {
+            panic!("the listing has failed");
+        };
+        page.check_determined().unwrap();
+        assert!(page.keys.is_empty());
+        assert_eq!(
+            get_error_code(cluster.get_key(entry_node, key_id)),
+            Some(ErrorCode::KeyNotFound)
+        );
+    };
+    holders.iter().for_each(|holder| cluster.restart_node(*holder));
+    cluster.publish_records(vec![cancellation]);
+    check_listing(&mut cluster);
+    holders.iter().for_each(|holder| cluster.restart_node(*holder));
+    check_listing(&mut cluster);
+    for holder in holders {
+        cluster.replace_node(holder);
+        check_listing(&mut cluster);
+    }
 }
 
 /// A dead holder delays the erasure.

@@ -329,3 +329,22 @@ fn refresh_with_a_wrong_time_outlasts_settled_backups() {
     restore_disks(&mut cluster, &backups);
     assert!(is_replaced(&mut cluster, &outdated));
 }
+
+/// L2: a settle certificate exempts a parent from the rules for unsettled keys.
+#[test]
+fn plan_with_a_forged_settle_certificate_of_a_held_version_is_refused() {
+    for (claim, expected_count) in [(Claim::Prepare, 5), (Claim::Settle([0; 16]), 0)] {
+        let (mut cluster, key, key_id, holders) = start_with_key(6);
+        cluster.wait_until_settled(&key);
+        drop_messages(&mut cluster, |_, _, message| {
+            matches!(get_step(message), Some(keymend_protocol::settle::Step::Confirm(_)))
+        });
+        cluster.refresh_key(holders[0], key_id).unwrap_err();
+        let entry = cluster.get_disk(holders[0]).entries[&key_id].clone();
+        let mut parent = entry.get_committed().next().unwrap().to_certified().unwrap();
+        assert_eq!(parent.certificate.get_stage(), Committed);
+        Arc::make_mut(&mut parent.certificate).claim = claim;
+        let plan = create_plan(&parent, None, Reason::Supersede, cluster.get_unix_ms());
+        assert_eq!(count_participants(&mut cluster, &holders, &plan), expected_count);
+    }
+}
