@@ -170,6 +170,11 @@ pub enum Refusal {
     // Key statuses.
     #[error("key {key_id} is destroyed")]
     DestroyedKey { key_id: KeyId },
+    #[error(
+        "key {key_id} is destroyed, and only its holders know whether its shares remain; cancel that \
+         without --offline. They erase nothing while one of them is stopped"
+    )]
+    OfflineCancellation { key_id: KeyId },
     #[error("key {key_id} needs `keymend key schedule-destruction` first")]
     UnscheduledDestruction { key_id: KeyId },
     #[error("the waiting period of key {key_id} ends at {}", format_timestamp(*not_before_ms))]

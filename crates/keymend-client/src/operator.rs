@@ -114,6 +114,15 @@ impl Client {
     ///
     /// S7: it is present on the word of 3 holders, and absent on that of 3 in each layout.
     pub async fn get_key_presence(&self, key_id: KeyId) -> KeyPresence {
+        self.get_key_presence_among(key_id, |_| true).await
+    }
+
+    /// Like [`Self::get_key_presence`], but asks only the holders for which `is_asked` holds.
+    pub async fn get_key_presence_among(
+        &self,
+        key_id: KeyId,
+        is_asked: impl Fn(&NodeId) -> bool,
+    ) -> KeyPresence {
         let state = self.get_cluster_state();
         let placements: Vec<_> = state
             .get_active_layouts()
@@ -123,8 +132,12 @@ impl Client {
         let target = format!("/v1/status/keys/{key_id}").try_into().expect("a key ID is hex");
         let request = HttpRequest { target, headers: Vec::new(), body: None };
         let mut responses = stream::FuturesUnordered::new();
-        for node_id in
-            placements.concat().into_iter().chain(former_holders).collect::<BTreeSet<_>>()
+        for node_id in placements
+            .concat()
+            .into_iter()
+            .chain(former_holders)
+            .filter(is_asked)
+            .collect::<BTreeSet<_>>()
         {
             responses.push(
                 self.call_node(node_id, request.clone()).map(move |result| (node_id, result)),

@@ -124,16 +124,23 @@ impl NodeView<'_> {
             |placement: &Arc<Placement>| placement.select_holders(key_id.get_seed()).contains(id);
         let is_holder =
             cluster.get_active_layouts().chain(cluster.get_retired_layouts()).any(is_holder_in);
+        let entry = self.context.keys.find_durable(key_id);
+        let is_present =
+            entry.is_some_and(|entry| match cluster.find_destruction_sequence(key_id).is_some() {
+                // T7: a cancellation needs shares, and a write in flight can be their erasure.
+                true => entry.get_settled().is_some() && !self.context.keys.is_writing(key_id),
+                false => entry.get_floor().is_some(),
+            });
+        let is_absent = || {
+            entry.is_none()
+                && (self.context.is_key_erased(key_id)
+                    || health::is_certainly_absent(self.context, self.reconciler, key_id))
+        };
         if self.context.state != NodeState::Serving {
             KeyPresence::Unknown
-        } else if self
-            .context
-            .keys
-            .get_entry(key_id)
-            .is_some_and(|entry| entry.get_floor().is_some())
-        {
+        } else if is_present {
             KeyPresence::Present
-        } else if is_holder && health::is_certainly_absent(self.context, self.reconciler, key_id) {
+        } else if is_holder && is_absent() {
             match cluster.get_active_layouts().all(is_holder_in) {
                 true => KeyPresence::Absent,
                 false => KeyPresence::NotHeld,
@@ -147,7 +154,9 @@ impl NodeView<'_> {
     /// may erase its damaged records.
     pub(crate) fn can_erase_damage(&self, key_id: &KeyId) -> bool {
         if self.context.is_key_destroyed(key_id) {
-            return self.context.can_erase_key(key_id);
+            return self.context.can_erase_key(key_id)
+                && (self.context.is_key_erased(key_id)
+                    || self.context.has_counted_waiting_period(key_id));
         }
         if self.reconciler.has_damaged_key_moved(self.context, key_id) {
             return true;

@@ -185,6 +185,8 @@ fn find_status_problem(
     now_ms: u64,
 ) -> Option<Refusal> {
     match (state.get_key_status(key_id), status) {
+        // T7: the holders know whether a cancellation is still in time, so its submission asks them.
+        (_, KeyStatus::Enabled | KeyStatus::Disabled) => None,
         _ if state.is_key_destroyed(key_id, now_ms) => {
             Some(Refusal::DestroyedKey { key_id: *key_id })
         }

@@ -159,9 +159,15 @@ pub(crate) fn describe_record(record: &Record, state: &ClusterState) -> Vec<Stri
                 record.name
             )
         }
-        Record::KeyStatus(KeyStatusRecord { key_id, status, .. }) => match status {
-            KeyStatus::Enabled => format!("Enable key {key_id}."),
-            KeyStatus::Disabled => format!("Disable key {key_id}."),
+        Record::KeyStatus(KeyStatusRecord { key_id, status, sequence }) => match status {
+            KeyStatus::Enabled | KeyStatus::Disabled => {
+                let verb = if *status == KeyStatus::Enabled { "Enable" } else { "Disable" };
+                let is_cancellation = state.find_status_record(key_id).is_some_and(|present| {
+                    present.status == KeyStatus::Destroyed && present.sequence <= *sequence
+                });
+                let warning = if is_cancellation { " This CANCELS its destruction." } else { "" };
+                format!("{verb} key {key_id}.{warning}")
+            }
             KeyStatus::PendingDestruction { not_before_ms } => {
                 let warning = match state.get_key_status(key_id) {
                     KeyStatus::PendingDestruction { not_before_ms: end_ms }

@@ -62,6 +62,7 @@ impl Session {
             ensure!(is_adoption(change), refusal);
             self.report_warning(refusal);
         }
+        self.confirm_cancellations(change, &delivery.stored).await?;
         check_complete()
     }
 

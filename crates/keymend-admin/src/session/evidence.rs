@@ -28,8 +28,9 @@ impl Session {
 
     /// Applies [`plan_proposal`] to `signed`, and warns of the risk that it accepts.
     pub async fn check_proposal(&self, signed: &SignedChange) -> Result<CheckedChange> {
-        let mut snapshot = self.create_snapshot();
-        self.add_share_risk(&mut snapshot, [&signed.parse_body()?]).await;
+        let (mut snapshot, change) = (self.create_snapshot(), signed.parse_body()?);
+        self.check_cancellations(&change).await?;
+        self.add_share_risk(&mut snapshot, [&change]).await;
         let checked = plan_proposal(&snapshot, signed, self.overrides, get_unix_time_ms())?;
         checked.accepted_risks.iter().for_each(|risk| self.report_warning(risk));
         Ok(checked)

@@ -1,6 +1,7 @@
 //! The exchange of cluster state between an operator and the nodes.
 
 mod attestation;
+mod cancellation;
 mod commit;
 mod concurrency;
 mod delayed;

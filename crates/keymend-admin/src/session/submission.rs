@@ -252,6 +252,7 @@ impl Session {
         if self.get_state().get_changes().contains_key(&signed.compute_digest()) {
             return Ok(());
         }
+        self.check_cancellations(&change).await?;
         let mut snapshot = self.fetch_snapshot(&change).await;
         snapshot.can_commit = can_commit;
         // T14: voters let a rotation omit only what it adopts.

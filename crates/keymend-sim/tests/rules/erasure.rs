@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::{ErrorCode, KeyState, Operation, Response};
+use keymend_protocol::api::{ErrorCode, KeyPresence, KeyState, Operation, Response};
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::erasure::ErasureMessage;
 use keymend_protocol::key::{Destruction, Endorsement, ErasureCertificate};
@@ -423,6 +423,7 @@ fn holders_count_the_period_of_a_late_schedule_across_restarts() {
     }
     cluster.run_for(WAITING_PERIOD / 2 - SECOND);
     assert_eq!(count_shares(&cluster, key_id), 5);
+    assert!(!cluster.get_node(holders[0]).can_erase_damage(&key_id));
     cluster.run_for(10 * SECOND);
     assert_eq!(count_shares(&cluster, key_id), 0);
 }
@@ -455,6 +456,36 @@ fn only_three_replacements_within_the_period_delay_an_erasure() {
         cluster.run_for(WAITING_PERIOD / 2 + 15 * SECOND);
         assert_eq!(count_shares(&cluster, key_id), 0, "{replaced_count} replacements");
     }
+}
+
+/// The commands that cancel a destruction count these answers.
+#[test]
+fn presence_of_a_destroyed_key_shows_whether_its_share_remains() {
+    let (mut cluster, key, key_id, [voter, suspended, _, third, corrupt]) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    destroy_beside_cancellation(&mut cluster, key_id);
+    let certificate = create_certificate(&cluster, key_id, [voter, third, corrupt]);
+    send_certificate(&mut cluster, corrupt, &[suspended], certificate);
+    assert_eq!(count_held_keys(&cluster, suspended), 0);
+    assert_eq!(cluster.get_node(suspended).get_key_presence(&key_id), KeyPresence::Present);
+
+    cluster.heal_partitions();
+    cluster.run_for(10 * SECOND);
+    let cancellation = {
+        cluster.schedule_destruction(key_id);
+        cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled)
+    };
+    cluster.set_disk_step_time(third, 20 * SECOND);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_node(suspended).get_key_presence(&key_id), KeyPresence::Absent);
+    // The write that erases this share is in flight.
+    cluster.publish_records(vec![cancellation]);
+    cluster.run_for(SECOND);
+    assert_eq!(list_shares(&cluster, third, key_id).len(), 1);
+    assert_ne!(cluster.get_node(third).get_key_presence(&key_id), KeyPresence::Present);
+    cluster.run_for(600 * SECOND);
+    assert!(list_shares(&cluster, third, key_id).is_empty());
 }
 
 /// The first layout never had the key. Three of its nodes certify the erasure, while a holder that

@@ -212,3 +212,59 @@ async fn nodes_with_truncated_share_files_omit_no_key_of_a_silent_node() {
     let output = workspace.build_command("key list").output().unwrap();
     assert!(!output.status.success(), "truncated share files hide a key");
 }
+
+fn count_held_keys(workspace: &Workspace, node_id: u32) -> u64 {
+    workspace.run_json(&format!("node status {node_id}"))["keys"]["held"].as_u64().unwrap()
+}
+
+/// T7
+#[tokio::test(flavor = "multi_thread")]
+async fn enabling_cancels_a_destruction_that_a_stopped_holder_delays() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let key = format!("{key_id} {APPROVAL}");
+    workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1ms"));
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.expect_error(4, &format!("key destroy {key}"), "");
+    workspace.expect_error(1, &format!("key enable {key} --offline"), "without --offline");
+    let (output, error) = workspace.run_with_code(4, &format!("key enable {key}"));
+    assert!(
+        output.contains("CANCELS its destruction") && !error.contains("erased"),
+        "{output}{error}"
+    );
+    cluster.restart_node(NodeId(5)).await.unwrap();
+    wait_until("all holders have the cancellation", || {
+        workspace.build_command(&format!("key enable {key}")).output().unwrap().status.success()
+    });
+    assert!((1..=5).all(|node_id| count_held_keys(&workspace, node_id) == 1));
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+/// T7: the disabling is from a file without the destruction, so it cancels that too late.
+#[tokio::test(flavor = "multi_thread")]
+async fn enabling_of_an_erased_key_never_succeeds() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let key = format!("{} {APPROVAL}", workspace.run_command("key create --scheme ed25519"));
+    workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1ms"));
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&format!("key destroy {key}"));
+    let enabling = format!("key enable {key}");
+    workspace.wait_for_erasure(key.split(' ').next().unwrap());
+    workspace.expect_error(1, &enabling, "is destroyed");
+    workspace.run_command(&format!("key disable {key} --offline --cluster outdated.json"));
+    workspace.build_command("cluster sync --cluster outdated.json").output().unwrap();
+    workspace.expect_error(4, &enabling, "may be erased");
+}
+
+impl Workspace {
+    /// Waits until 3 holders report that they have no share of `key_id`.
+    pub fn wait_for_erasure(&self, key_id: &str) {
+        wait_until("the shares are erased", || {
+            let output =
+                self.build_command(&format!("key enable {key_id} --dry-run")).output().unwrap();
+            String::from_utf8_lossy(&output.stderr).contains("is destroyed")
+        });
+    }
+}

@@ -146,6 +146,7 @@ async fn disablings_of_an_outdated_file_outrank_no_destruction() {
         workspace.run_command(&format!("key disable {key_id} {options}"));
     }
     workspace.run_command("cluster sync --cluster outdated.json");
+    workspace.wait_for_erasure(&key_id);
     let enabling = format!("key enable {key_id} --allow-unconfirmed {APPROVAL}");
     workspace.expect_error(1, &enabling, "is destroyed");
 }
