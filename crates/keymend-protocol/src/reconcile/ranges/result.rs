@@ -26,7 +26,7 @@ impl RangePass {
         if !range.dismissed.is_empty()
             && let Some(mut retry) = range.attempt.create_retry()
         {
-            retry.keys.any_of = std::mem::take(&mut range.dismissed);
+            retry.keys.any_of = range.dismissed.clone();
             retry.keys.any_of.sort_unstable();
             self.plan.add_span(retry);
         }
@@ -49,8 +49,10 @@ impl Reconciler {
         checked: CheckedRange,
     ) {
         let CheckedRange { mut entries, failures } = checked;
+        // Without the keys of a dismissed helper, the next ranges would be too wide for one answer.
         if let Some(pass) = &mut self.range_pass
             && let Some(range) = pass.open.get(&range_id)
+            && range.dismissed.is_empty()
         {
             pass.plan.record_density(&range.attempt.keys, entries.len());
         }
