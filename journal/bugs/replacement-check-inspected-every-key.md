@@ -1,0 +1,21 @@
+# With one lost key, the check of a replacement inspected every key and never ended
+
+**Found by** a model tester (`limits/3`). With 780,000 keys on 6 nodes, of which one was unrecoverable, `node approve` of an unrelated node had not ended after 320 s.
+
+**Cause.** A node with any unrecoverable key counted for none of its keys. Three such nodes made nearly every key a candidate, and the command downloaded each from 5 holders,
+verified the certificates on one thread, and then downloaded all keys again. After 90 s the status was outdated, and the check started over.
+
+**Fix.**
+
+- A node that has all its other shares is no longer excluded from the count. The command asks it for its unrecoverable keys instead.
+- The holders are asked for single keys if the candidates are under 1% of their keys.
+- Certificates are verified in batches, on all cores.
+- A repeated attempt to commit keeps a finished inspection while the nodes report no change.
+
+**Argument (T8).** The result has the same keys at risk as before. Let `R` be the nodes that have their share of every key except those that they report as unrecoverable.
+For a key that no node of `R` reports, its holders in `R` have their shares, on the same evidence as for a node without such keys. If it is no candidate, it has 3 shares outside the excluded nodes.
+A key that a node of `R` does report must be among the candidates, whose shares are counted from each holder's own answer. If one is not, because a survivor's
+view of its peers lags, or if a node of `R` does not answer, the command repeats the inspection with all of `R` excluded, as before.
+A request for one key does not wait for the verification of a node's shares (R7), so it goes only to nodes that have just answered an inspection that does.
+
+Test: `lost_keys::check_of_a_replacement_downloads_only_the_keys_at_risk`. With 1,000 keys, the command received 14.1 MB before the fix; the test allows 0.5 MB.
