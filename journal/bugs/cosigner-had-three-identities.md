@@ -12,7 +12,7 @@ A repetition passes every check, and is charged only the excess. A rejection nei
 Votes hold for another request of the transaction only if its effects and fee are those that people saw, and its keys or its rules too: which outputs of a PSBT are change depends on the request.
 The summary is unchanged, so approval IDs and earlier `approval` commands stay valid.
 
-**Migration.** Format 1 stored no transaction, so its approvals get an identity from the summary. For Solana, such a rejection also denies another message with the same fee payer, blockhash, fee and effects.
+**Migration.** Format 1 stored no transaction, so its approvals get an identity from the summary. For Solana, such a rejection also denies another message with the same fee payer, blockhash and effects.
 Rejections that had expired but were not yet deleted hold again.
 
 **Test.** `tests::identity` in keymend-cosigner, and `tests/withdrawals/test_ledger_model.py`.

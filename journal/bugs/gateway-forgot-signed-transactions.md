@@ -3,6 +3,7 @@
 **Found by** model testers, on anvil. 40 regular restarts under 6 callers paid 6 withdrawals twice. A repetition after a co-signer's outage replaced an
 acknowledged payment. After a lost response, the last answer to a paid withdrawal was the denial code, and no answer had its hash. With a pending count that lagged
 by 200 ms, 9 of 10 concurrent sends failed. In an outage, the 20th concurrent send failed after 37 s with a timeout of 2 s.
+A second tester showed that a caller's disconnect released its nonce, and that a node's error with its own `data` lost `data.transaction`, so a repetition paid twice.
 
 **Cause.** The gateway kept nothing of a send. It read each nonce from the node, signed again on a repetition, handed out a nonce that it did not hold,
 passed on the node's error codes, and dropped open sends at a signal.

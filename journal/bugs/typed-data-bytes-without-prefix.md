@@ -4,6 +4,6 @@
 
 **Cause.** alloy decodes hex with or without `0x`. The other two read a string without it as UTF-8 text.
 
-**Fix.** `bytes`, `bytesN` and `domain.salt` need the prefix. alloy also parses a string for a `bool`, where JavaScript takes `"false"` as true, so that is refused too.
+**Fix.** `bytes`, `bytesN` and `domain.salt` need the prefix, and so does the message of the gateway's `personal_sign` and `eth_sign`. alloy also parses a string for a `bool`, where JavaScript takes `"false"` as true, so that is refused too.
 
 **Test.** `test_typed_value_that_libraries_read_differently_is_refused`.

@@ -9,6 +9,8 @@ or a transaction that was counted under the wrong clock would be signed after th
 
 A request under the wrong clock can still be co-signed. Its expiry fits that clock, so nodes with a right one accept it only when that time has come, and its amount is dated to it.
 
+A clock that was behind had the opposite fault: its co-signature had expired, and the repetition after the correction used an amount that was about to leave the window. A repetition now moves its amount to the present.
+
 **Options.** Windows on the monotonic clock do not survive a restart. Refusing to start after a jump cannot tell it from a long stop.
 
-**Test.** `clock_that_was_ahead_lowers_no_sum`, with the mutations `forget-amounts-after-a-clock-step` and `delete-rows-by-the-clock-alone`.
+**Test.** `clock_that_was_ahead_lowers_no_sum`, with the mutations `forget-amounts-after-a-clock-step` and `delete-rows-by-the-clock-alone`, and `clock_that_was_behind_shortens_no_amount`.

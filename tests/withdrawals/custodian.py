@@ -88,11 +88,11 @@ class Custodian:
         )
 
     @contextlib.contextmanager
-    def start_gateway(self, *options, **variables):
+    def start_gateway(self, *options, timeout_s=TIMEOUT_S, **variables):
         """Yield the gateway's URL and its token."""
         token, path = secrets.token_hex(20), self.directory / "gateway.token"
         path.write_text(f"{token}\n")
-        command = [BINARY, "gateway", "--json", "--listen=127.0.0.1:0", f"--timeout={TIMEOUT_S}"]
+        command = [BINARY, "gateway", "--json", "--listen=127.0.0.1:0", f"--timeout={timeout_s}"]
         command += ["--token-file", path, *options]
         environment = self.cluster.get_environment() | variables
         with start_program(*command, environment=environment) as process:

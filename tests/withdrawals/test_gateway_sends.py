@@ -291,3 +291,14 @@ def test_chain_without_a_base_fee_gets_a_gas_price(service):
     service.node.faults["eth_getBlockByNumber"] = lambda _: {"result": {"number": "0x1"}}
     answer = service.send_transaction(service.build_withdrawal())
     assert service.chain.eth.get_transaction(answer["result"])["type"] == 0
+
+
+@pytest.mark.parametrize("data", [None, "text"])
+def test_timeout_of_a_provider_returns_the_transaction(service, data):
+    error = {"code": -32002, "message": "request timed out", "data": data}
+    service.node.faults = {
+        SEND: lambda forward_call: forward_call() and {"error": error},
+        LOOKUP: lambda _: {"result": None},
+    }
+    withdrawal = service.build_withdrawal()
+    service.assert_paid_once([withdrawal], [service.withdraw_with_retries(withdrawal)])

@@ -171,3 +171,50 @@ def test_downgraded_ledger_keeps_its_amounts(spent_cosigner):
         connection.executescript(DOWNGRADE_PATH.read_text())
         assert connection.execute("PRAGMA user_version").fetchone() == (1,)
     assert_spent()
+
+
+def test_torn_sector_of_the_next_commit_erases_no_amount(custodian):
+    rule = format_rule(
+        "ether", chain=chains.ETHEREUM_CHAIN, any_recipient=True, max_amount_per_day="1"
+    )
+    with custodian.start_cosigner(rule) as cosigner:
+
+        def sign_transfer(value):
+            fields = chains.build_ethereum_transaction(value=value)
+            cosigner.client.sign_ethereum_transaction(custodian.ecdsa_key.key_id, fields)
+
+        sign_transfer(ETHER)
+        path = cosigner.directory / "ledger.sqlite-wal"
+        synced = path.read_bytes()
+        sign_transfer(0)
+        cosigner.kill_process()
+        content = path.read_bytes()
+        offsets = range(0, len(content), 4096)
+        offset = next(i for i in offsets if synced[i : i + 4096] != content[i : i + 4096])
+        path.write_bytes(content[:offset].ljust(len(content), b"\0"))
+        cosigner.start_process()
+        with pytest.raises(RefusedError, match="exceed max_amount_per_day"):
+            sign_transfer(ETHER)
+
+
+def test_requests_during_a_freeze_do_not_use_up_the_limit(custodian):
+    rule = format_rule(
+        "ether", chain=chains.ETHEREUM_CHAIN, any_recipient=True, max_amount_per_day="2"
+    )
+    with custodian.start_cosigner(rule) as cosigner:
+        key_id = cosigner.client.create_key(NAMESPACE, "ecdsa-secp256k1").key_id
+
+        def sign_transfer(value):
+            fields = chains.build_ethereum_transaction(value=value)
+            cosigner.client.sign_ethereum_transaction(key_id, fields)
+
+        sign_transfer(0)
+        operator_key = custodian.cluster.directory / "operator-1.key"
+        custodian.cluster.run_keymend("freeze", "key", key_id, "--operator-key", operator_key)
+        # Only the first of these reaches the co-signer.
+        for _ in range(3):
+            with pytest.raises(RefusedError) as raised:
+                sign_transfer(ETHER)
+            assert raised.value.code == "frozen"
+        custodian.cluster.approve_change("unfreeze", "--all")
+        sign_transfer(ETHER)

@@ -15,6 +15,7 @@ from solders import system_program
 from solders.address_lookup_table_account import AddressLookupTableAccount
 from solders.compute_budget import set_compute_unit_limit, set_compute_unit_price
 from solders.instruction import AccountMeta, Instruction
+from solders.pubkey import Pubkey
 from solders.token.associated import get_associated_token_address
 
 from keymend import InvalidInputError, RefusedError
@@ -23,6 +24,7 @@ RECIPIENT, THIEF = chains.ETHEREUM_RECIPIENT, chains.ETHEREUM_THIEF
 ETHEREUM = {"chain": chains.ETHEREUM_CHAIN, "recipients": [RECIPIENT]}
 BITCOIN = {"chain": "bitcoin", "recipients": [chains.BITCOIN_ADDRESS], "max_amount": "1"}
 COIN = 10**8
+MEMO_4_PROGRAM = Pubkey.from_string("Memo4c2pN8afCj432Lb7RMVKi9PbQnnW7ewFFaV3oAH")
 
 
 def test_nodes_sign_nothing_without_the_cosigner(custodian):
@@ -168,6 +170,10 @@ def test_bitcoin_rules(custodian):
             psbt.inputs[1].non_witness_utxo = None
             with expect_denial(r"inputs\[1\] lacks non_witness_utxo"):
                 sign_psbt(psbt, [ecdsa_key])
+        psbt = build_psbt([funds, TransactionOutput(1, chains.BITCOIN_THIEF)], [payment, change])
+        psbt.inputs[1].witness_utxo = psbt.inputs[1].non_witness_utxo = None
+        with expect_denial(r"inputs\[1\] lacks non_witness_utxo"):
+            sign_psbt(psbt)
         psbt = build_psbt([funds, funds], [payment, change])
         forged = copy.deepcopy(psbt.inputs[1].non_witness_utxo)
         forged.vout[0].value = 1
@@ -232,11 +238,15 @@ def test_solana_rules(custodian):
             )
 
         creation = solana.build_account_creation(recipient)
+        sign_instructions(set_compute_unit_price(10**8), pay(recipient))
+        sign_instructions(pay(recipient), Instruction(MEMO_4_PROGRAM, b"1", []))
         solana.execute_transaction(sign_instructions(creation, tokens, pay(recipient, 10**9)))
         for expected, *instructions in [
             (f"no rule allows .* to {thief}", pay(recipient), pay(thief)),
             ("the amount 1.000000001 exceeds max_amount", pay(recipient, 10**9), pay(recipient)),
-            ("exceeds max_fee", set_compute_unit_price(10**8), pay(recipient)),
+            ("fee of up to 0.060005 exceeds", set_compute_unit_price(10**10), pay(recipient)),
+            ("fee of up to 0.020305 exceeds", set_compute_unit_price(10**8), tokens),
+            ("a memo with accounts", Instruction(MEMO_4_PROGRAM, b"1", tokens.accounts)),
             (
                 "exceeds max_fee",
                 set_compute_unit_limit(2**32 - 1),

@@ -88,9 +88,7 @@ impl Summary {
         match self.chain.as_deref() {
             // The description has the transaction's ID.
             Some("bitcoin") => hash_value(label, &self.description),
-            Some("solana") => {
-                hash_value(label, &(&self.description, &self.fee, self.list_effects()))
-            }
+            Some("solana") => hash_value(label, &(&self.description, self.list_effects())),
             _ => self.digest,
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use alloy_consensus::Transaction as _;
 use alloy_primitives::U256;
 use keymend_api::quote_value;
 use keymend_crypto::identity::PublicKey;
@@ -18,8 +19,10 @@ use crate::rules::{PaymentRule, Permission, Rule, Rules, Scope, format_recipient
 /// A transaction that the rules allow, if the daily limits and the approvers do.
 #[derive(Debug)]
 pub(crate) struct Assessment {
-    /// The key of the transaction's amounts, votes and rejections. See [`compute_identity`].
+    /// The key of the transaction's votes and rejections. See [`compute_identity`].
     pub(crate) identity: [u8; 32],
+    /// The key of its amounts: `identity`, or an Ethereum nonce, which the chain executes only once.
+    pub(crate) spending_key: [u8; 32],
     /// By rule index: the amount. Each of these rules is also charged the whole fee.
     pub(crate) amounts: BTreeMap<usize, U256>,
     pub(crate) fee: U256,
@@ -49,8 +52,17 @@ impl Rules {
         let mut key_ids: HashSet<_> = plan.arguments.iter().map(|item| item.key_id).collect();
         let signers = keys.iter().filter(|key| key_ids.remove(&key.account.key_id)).collect();
         let assessor = Assessor { rules: self, keys, signers };
+        let identity = compute_identity(keys, plan)?;
+        let spending_key = match &plan.transaction {
+            DecodedTransaction::Ethereum { from, transaction } => hash_value(
+                "keymend/1/ethereum-nonce",
+                &(from.0.0, transaction.chain_id(), transaction.nonce()),
+            ),
+            _ => identity,
+        };
         let mut assessment = Assessment {
-            identity: compute_identity(keys, plan)?,
+            identity,
+            spending_key,
             amounts: BTreeMap::new(),
             fee: U256::ZERO,
             summary: Summary {

@@ -10,14 +10,15 @@ use http::{Method, StatusCode};
 use keymend_api::{decode_json, format_cosignatures};
 use keymend_crypto::identity::{PreparedPublicKey, PublicKey, SigningKey};
 use keymend_http::{
-    Monitor, Request, Response, StopToken, build_json_response, read_body, serve_connections,
+    BodyBudget, BodyError, Monitor, Request, Response, StopToken, build_json_response,
+    serve_connections,
 };
 use keymend_types::api::{Cosignature, MAX_EXPIRY_MS};
 use keymend_wallet::cosigning::{COSIGN_ROUTE, CosignRequest, CosignResponse, Credential};
 use keymend_wallet::{Error, MAX_BODY_BYTES, Result};
 use serde_json::json;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use crate::approval::{APPROVALS_ROUTE, Approval, ApprovalRequest};
 use crate::assessment::Assessment;
@@ -41,7 +42,7 @@ struct Service {
     client_keys: BTreeMap<PublicKey, PreparedPublicKey>,
     approver_keys: BTreeMap<PublicKey, PreparedPublicKey>,
     ledger: LedgerHandle,
-    buffer_permits: Semaphore,
+    body_budget: BodyBudget,
     monitor: Monitor,
 }
 
@@ -62,7 +63,7 @@ impl Cosigner {
             client_keys,
             approver_keys,
             ledger,
-            buffer_permits: Semaphore::new(MAX_BUFFERED_BYTES),
+            body_budget: BodyBudget::new(MAX_BUFFERED_BYTES),
             monitor: Monitor::new("keymend_cosigner"),
         };
         Ok(Self { service: Arc::new(service), ledger_result })
@@ -117,13 +118,12 @@ impl Service {
         let header = head.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let credential = self.authenticate_caller(header, is_approver)?;
         let max_bytes = if is_approver { MAX_INLINE_BYTES } else { MAX_BODY_BYTES };
-        let length =
-            head.headers.get("content-length").and_then(|value| value.to_str().ok()?.parse().ok());
-        let length = length.unwrap_or(max_bytes).min(max_bytes);
-        // Short requests need no permit, so that long ones cannot block them.
-        let permit_count = if length <= MAX_INLINE_BYTES { 0 } else { length as u32 };
-        let _permit = self.buffer_permits.acquire_many(permit_count).await;
-        let body = read_body(body, max_bytes).await.map_err(Error::InvalidInput)?;
+        let (body, _charge) =
+            self.body_budget.read_body(body, max_bytes).await.map_err(|error| match error {
+                // Clients repeat a request only after this code.
+                BodyError::Overloaded(message) => Error::CosignerUnavailable(message),
+                error => error.into(),
+            })?;
         if !credential.covers_body(&body) {
             return Err(Error::Denied("the body differs from the hash in Authorization".into()));
         }

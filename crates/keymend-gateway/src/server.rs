@@ -7,7 +7,7 @@ use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Method, StatusCode};
 use keymend_client::{Client, Namespace, RequestId};
 use keymend_http::{
-    Monitor, Request, Response, StopToken, build_json_response, read_body, serve_until_stopped,
+    BodyBudget, Monitor, Request, Response, StopToken, build_json_response, serve_until_stopped,
 };
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -107,8 +107,10 @@ impl Gateway {
         let access_key = self.access_key.as_ref().ok_or_else(|| {
             Exception::UnrecognizedClient.with_message("this gateway has no --access-key-id")
         })?;
-        let body = read_body(body, MAX_BODY_BYTES).await;
-        let body = body.map_err(|problem| Exception::Validation.with_message(problem))?;
+        // The number of connections bounds the total of these short bodies.
+        let budget = BodyBudget::new(MAX_BODY_BYTES);
+        let body = budget.read_body(body, MAX_BODY_BYTES).await;
+        let (body, _) = body.map_err(|problem| Exception::Validation.with_message(problem))?;
         let region = access_key.verify_request(&head.headers, &body, SystemTime::now())?;
         let target = head.headers.get(TARGET_HEADER).and_then(|value| value.to_str().ok());
         let Self { client, guard, namespace, .. } = self;

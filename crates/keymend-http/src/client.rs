@@ -2,28 +2,38 @@
 
 use std::error::Error;
 use std::fmt;
+use std::net::SocketAddr;
+use std::pin::Pin;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{Request, StatusCode, Uri};
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::Full;
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use keymend_api::{LookupError, Resolver};
 use rustls::crypto::aws_lc_rs;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::sync::Semaphore;
 
+use crate::BodyBudget;
+use crate::server::MAX_CONNECTION_COUNT;
+
 /// An Ethereum node's answer to `eth_getLogs` can be this large.
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// Each request has its own connection. Further ones wait, so a stall cannot exhaust the server's.
-const MAX_REQUEST_COUNT: usize = 1024;
+pub(crate) const MAX_REQUEST_COUNT: usize = MAX_CONNECTION_COUNT / 8;
 /// A host that has lost power sends no reset until it is probed.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// Is divided among the addresses of a host, so that a silent one does not hide the next.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A server's URL and a pool of connections to it. Clones share the pool.
 ///
@@ -31,8 +41,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Endpoint {
     uri: Uri,
-    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    client: Client<HttpsConnector<HttpConnector<HostResolver>>, Full<Bytes>>,
     permits: Arc<Semaphore>,
+    budget: Arc<BodyBudget>,
 }
 
 impl FromStr for Endpoint {
@@ -40,6 +51,12 @@ impl FromStr for Endpoint {
 
     /// Parses an `http` or `https` URL. The latter needs TLS 1.3 and uses the system's root certificates.
     fn from_str(url: &str) -> Result<Self, String> {
+        Self::with_resolver(url, Resolver::default())
+    }
+}
+
+impl Endpoint {
+    pub(crate) fn with_resolver(url: &str, resolver: Resolver) -> Result<Self, String> {
         let expected = "expected a URL such as http://127.0.0.1:4600, without a user name";
         let uri: Uri = url.trim().parse().map_err(|error| format!("{error}; {expected}"))?;
         let config = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
@@ -51,7 +68,8 @@ impl FromStr for Endpoint {
             Some("https") => config.with_native_roots().map_err(|error| error.to_string())?,
             _ => return Err(expected.into()),
         };
-        let mut connector = HttpConnector::new();
+        let mut connector = HttpConnector::new_with_resolver(HostResolver(resolver));
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         connector.set_nodelay(true);
         connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
         connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
@@ -59,11 +77,14 @@ impl FromStr for Endpoint {
         let client = (Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()))
             .pool_max_idle_per_host(MAX_REQUEST_COUNT)
             .build((connector, config.with_no_client_auth()).into());
-        Ok(Self { uri, client, permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)) })
+        Ok(Self {
+            uri,
+            client,
+            permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
+            budget: Arc::new(BodyBudget::new(2 * MAX_RESPONSE_BYTES)),
+        })
     }
-}
 
-impl Endpoint {
     /// Posts `body` to the URL with the suffix `route`. An error means that the outcome is unknown.
     pub async fn post_json(
         &self,
@@ -83,13 +104,33 @@ impl Endpoint {
             let _permit = self.permits.acquire().await?;
             let request = request.header(CONTENT_TYPE, "application/json").body(body.into())?;
             let (head, body) = self.client.request(request).await?.into_parts();
-            let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?;
-            Ok::<_, Box<dyn Error + Send + Sync>>((head.status, body.to_bytes()))
+            let (body, _) = self.budget.read_body(body, MAX_RESPONSE_BYTES).await?;
+            Ok::<_, Box<dyn Error + Send + Sync>>((head.status, body))
         };
         match tokio::time::timeout(timeout, exchange).await {
             Ok(result) => result.map_err(|error| format!("{self}: {}", find_root_cause(&*error))),
             Err(_) => Err(format!("{self} did not answer within the timeout")),
         }
+    }
+}
+
+/// Keeps a host's last addresses while its name server is slow or down.
+#[derive(Clone)]
+struct HostResolver(Resolver);
+
+impl tower_service::Service<Name> for HostResolver {
+    type Response = std::vec::IntoIter<SocketAddr>;
+    type Error = LookupError;
+    type Future = Pin<Box<dyn Future<Output = Result<Self::Response, LookupError>> + Send>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), LookupError>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, name: Name) -> Self::Future {
+        // The connector replaces the port.
+        let (resolver, host_and_port) = (self.0.clone(), format!("{name}:0"));
+        Box::pin(async move { Ok(resolver.resolve_address(&host_and_port).await?.into_iter()) })
     }
 }
 

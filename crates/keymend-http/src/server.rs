@@ -10,7 +10,7 @@ use std::{future, io};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, StatusCode};
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::Full;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -24,9 +24,9 @@ use crate::StopToken;
 /// Callers open one connection per concurrent request, so a stall causes a burst of connections.
 const BACKLOG: u32 = 4096;
 /// S6: a connection carries one request at a time, so this also bounds the requests in flight.
-const MAX_CONNECTION_COUNT: usize = 8192;
+pub(crate) const MAX_CONNECTION_COUNT: usize = if cfg!(test) { 128 } else { 8192 };
 const MAX_HEAD_BYTES: usize = 32 << 10;
-/// Bounds the wait for a request's head, which includes a connection's idle time, and for its body.
+/// Bounds the wait for a request's head, which includes a connection's idle time.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 /// Keeps the accept loop from spinning while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -139,14 +139,6 @@ async fn serve_connection<F: Future<Output = Response>>(
     tokio::select! {
         _ = connection => {}
         () = async { drop(answer_lock.acquire().await); sleep(WRITE_TIMEOUT).await } => {}
-    }
-}
-
-/// Reads at most `max_bytes`. The error is a message for the caller.
-pub async fn read_body(body: RequestBody, max_bytes: usize) -> Result<Bytes, String> {
-    match timeout(READ_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
-        _ => Err(format!("the body is incomplete or exceeds {max_bytes} bytes")),
     }
 }
 

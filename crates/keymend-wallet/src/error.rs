@@ -3,7 +3,8 @@
 use std::fmt::Display;
 
 use http::StatusCode;
-use keymend_types::api::RequestError;
+use keymend_http::BodyError;
+use keymend_types::api::{ErrorCode, RequestError};
 use serde::Serialize;
 
 /// The result of a call.
@@ -90,6 +91,17 @@ impl Serialize for Error {
 impl From<RequestError> for Error {
     fn from(error: RequestError) -> Self {
         Self::InvalidInput(error.message)
+    }
+}
+
+impl From<BodyError> for Error {
+    fn from(error: BodyError) -> Self {
+        match error {
+            BodyError::Invalid(message) => Self::InvalidInput(message),
+            BodyError::Overloaded(message) => {
+                Self::Cluster(RequestError::new(ErrorCode::Overloaded, message).into())
+            }
+        }
     }
 }
 

@@ -1,14 +1,20 @@
 //! The JSON form of a signing call, which the gateway's `POST /v1/sign` and the TypeScript SDK share.
 
+use std::collections::{BTreeSet, HashMap};
+
+use futures_util::{StreamExt, stream};
 use keymend_api::{ItemBody, SignBody, SignatureBody};
-use keymend_client::{ErrorCode, Namespace, RequestId, SignArguments};
+use keymend_client::{ErrorCode, KeyId, Namespace, RequestId, SignArguments};
 use keymend_types::api::{MAX_BATCH_SIZE, Operation, RequestError};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use crate::error::{Error, Result, reject_field};
 use crate::transaction::decode_value;
-use crate::{Account, Transaction, Wallet};
+use crate::{Account, AccountKey, Transaction, Wallet};
+
+/// A batch whose keys all lack a quorum ends after 8 timeouts.
+const CONCURRENT_ITEM_READ_COUNT: usize = MAX_BATCH_SIZE / 8;
 
 /// Either `accounts` and `transaction`, or `items`.
 #[derive(Debug, Deserialize)]
@@ -46,9 +52,19 @@ impl Wallet {
                 }
                 let items =
                     items.into_iter().enumerate().map(parse_item).collect::<Result<Vec<_>>>()?;
-                let accounts: Vec<_> = items.iter().map(|(_, item)| item.key_id.into()).collect();
-                self.check_namespace(&accounts, namespace).await?;
-                Ok(json!({ "results": self.sign_items(items).await }))
+                let read_errors = self.list_read_errors(&items, namespace).await?;
+                let is_read =
+                    |(_, item): &&(_, SignArguments)| !read_errors.contains_key(&item.key_id);
+                let mut results = self
+                    .sign_items(items.iter().filter(is_read).cloned().collect())
+                    .await
+                    .into_iter();
+                let results =
+                    items.iter().map(|(request_id, item)| match read_errors.get(&item.key_id) {
+                        Some(error) => json!({ "request_id": request_id, "error": error }),
+                        None => results.next().expect("each item has a result"),
+                    });
+                Ok(json!({ "results": results.collect::<Vec<_>>() }))
             }
             _ => Err(reject_field("body", "expected either accounts and transaction, or items")),
         }
@@ -62,15 +78,34 @@ impl Wallet {
     ) -> Result<()> {
         let Some(namespace) = namespace else { return Ok(()) };
         let keys = self.fetch_account_keys(accounts).await?;
-        let Some(key) = keys.iter().find(|key| key.descriptor.namespace != namespace) else {
-            return Ok(());
-        };
-        let message = format!("key_id {} is not in namespace {namespace}", key.account.key_id);
-        Err(Error::Cluster(RequestError::new(ErrorCode::KeyNotFound, message).into()))
+        keys.iter().try_for_each(|key| check_key_namespace(key, namespace))
+    }
+
+    /// Like [`Self::check_namespace`], but a key that cannot be read fails only its own items.
+    async fn list_read_errors(
+        &self,
+        items: &[(RequestId, SignArguments)],
+        namespace: Option<Namespace>,
+    ) -> Result<HashMap<KeyId, Error>> {
+        let mut errors = HashMap::new();
+        let Some(namespace) = namespace else { return Ok(errors) };
+        let key_ids: BTreeSet<_> = items.iter().map(|(_, item)| item.key_id).collect();
+        let read_key =
+            |key_id: KeyId| async move { (key_id, self.fetch_account_key(key_id.into()).await) };
+        let mut reads =
+            stream::iter(key_ids).map(read_key).buffer_unordered(CONCURRENT_ITEM_READ_COUNT);
+        while let Some((key_id, result)) = reads.next().await {
+            match result {
+                Ok(key) => check_key_namespace(&key, namespace)?,
+                Err(error) => drop(errors.insert(key_id, error)),
+            }
+        }
+        Ok(errors)
     }
 
     async fn sign_items(&self, items: Vec<(RequestId, SignArguments)>) -> Vec<Value> {
         let outputs = match &items[..] {
+            [] => Vec::new(),
             // The client combines concurrent single calls.
             [(request_id, arguments)] => {
                 vec![self.get_client().sign_with_id(*request_id, arguments.clone()).await]
@@ -86,6 +121,14 @@ impl Wallet {
             };
         items.into_iter().zip(outputs).map(encode_result).collect()
     }
+}
+
+fn check_key_namespace(key: &AccountKey, namespace: Namespace) -> Result<()> {
+    if key.descriptor.namespace == namespace {
+        return Ok(());
+    }
+    let message = format!("key_id {} is not in namespace {namespace}", key.account.key_id);
+    Err(Error::Cluster(RequestError::new(ErrorCode::KeyNotFound, message).into()))
 }
 
 fn parse_item(

@@ -68,8 +68,13 @@ pub enum Transaction {
 impl Transaction {
     /// Parses the content of a file. Only a personal message is taken byte for byte.
     pub fn parse(format: TransactionFormat, content: &[u8]) -> Result<Self> {
-        if content.len() > MAX_TRANSACTION_BYTES {
-            return Err(reject_field(format, format!("it exceeds {MAX_TRANSACTION_BYTES} bytes")));
+        let reject_length =
+            || reject_field(format, format!("it exceeds {MAX_TRANSACTION_BYTES} bytes"));
+        // Clients encode a binary input themselves, so the limit applies to the decoded bytes.
+        let is_encoded =
+            matches!(format, TransactionFormat::Psbt) && !content.starts_with(PSBT_MAGIC);
+        if content.len() > if is_encoded { MAX_BODY_BYTES } else { MAX_TRANSACTION_BYTES } {
+            return Err(reject_length());
         }
         let read_text = || match str::from_utf8(content) {
             Ok(text) => Ok(text.trim_start_matches('\u{feff}').trim()),
@@ -98,10 +103,17 @@ impl Transaction {
             TransactionFormat::Psbt if content.starts_with(PSBT_MAGIC) => {
                 Self::Psbt(content.to_vec().into())
             }
-            TransactionFormat::Psbt => match read_digits()? {
-                digits if digits.starts_with(['7', '0']) => Self::Psbt(decode_hex(&digits)?),
-                digits => Self::Psbt(decode_base64(&digits)?),
-            },
+            TransactionFormat::Psbt => {
+                let bytes = match read_digits()? {
+                    digits if digits.starts_with(['7', '0']) => decode_hex(&digits)?,
+                    digits => decode_base64(&digits)?,
+                };
+                Self::Psbt(
+                    Some(bytes)
+                        .filter(|bytes| bytes.len() <= MAX_TRANSACTION_BYTES)
+                        .ok_or_else(reject_length)?,
+                )
+            }
             TransactionFormat::SolanaTransaction => Self::Solana(decode_base64(&read_digits()?)?),
         })
     }

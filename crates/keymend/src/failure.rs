@@ -10,6 +10,7 @@ use keymend_protocol::api::ErrorCode;
 use keymend_testbed::TestbedError;
 use keymend_types::cluster::{ChangeError, CommitError};
 use keymend_types::redact_secrets;
+use keymend_wallet::Error as WalletError;
 use serde_json::json;
 
 use crate::output::{Output, print_diagnostic};
@@ -72,7 +73,14 @@ pub fn report_error(error: &anyhow::Error, output: Output) -> ExitCode {
     }
     if output.json {
         let code = find_client_error(error).and_then(keymend_client::Error::get_code);
-        print_diagnostic(json!({ "error": { "class": class, "code": code, "message": message } }));
+        let mut fields = json!({ "class": class, "code": code, "message": message });
+        if let Some(error) = error.downcast_ref::<WalletError>() {
+            fields["code"] = error.get_code().into();
+            if let WalletError::ApprovalPending { approval_id, .. } = error {
+                fields["approval_id"] = approval_id.as_str().into();
+            }
+        }
+        print_diagnostic(json!({ "error": fields }));
     } else {
         print_diagnostic(format_args!("error: {message}"));
     }
@@ -109,6 +117,11 @@ fn classify_error(error: &anyhow::Error) -> Class {
         }
         Some(AdminError::NotCommitted { .. }) => return Class::Unavailable,
         Some(AdminError::Refused(refusal)) => return classify_refusal(refusal),
+        _ => {}
+    }
+    match error.downcast_ref() {
+        Some(WalletError::Denied(_)) => return Class::Refused,
+        Some(error) if WalletError::is_retryable(error) => return Class::Unavailable,
         _ => {}
     }
     if let Some(refusal) = error.downcast_ref() {

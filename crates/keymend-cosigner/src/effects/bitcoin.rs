@@ -25,7 +25,9 @@ pub(super) fn decode_transaction(transaction: &BitcoinTransaction) -> Result<Pay
     Ok(Payment {
         chain: Chain::Bitcoin,
         movements: movements.collect(),
-        fee: U256::from(transaction.fee.to_sat()),
+        fee: U256::from(
+            transaction.fee.ok_or("an input has no UTXO data, so the fee is unknown")?.to_sat(),
+        ),
         description: format!(
             "{} inputs, unsigned txid {}",
             unsigned.input.len(),

@@ -19,11 +19,16 @@ const BUDGET_PROGRAM: Address =
     Address::from_str_const("ComputeBudget111111111111111111111111111111");
 const MEMO_PROGRAM: Address =
     Address::from_str_const("MemoSq4gqABAXKb96qnH8TysNcWxMyWCqXgDLGmfcHr");
+/// The default of `@solana-program/memo`. Its code is not trusted, so it must get no account.
+const MEMO_4_PROGRAM: Address =
+    Address::from_str_const("Memo4c2pN8afCj432Lb7RMVKi9PbQnnW7ewFFaV3oAH");
 
 const LAMPORTS_PER_SIGNATURE: u128 = 5000;
 /// The deposit for a token account of 165 bytes. Its owner can collect it, so it counts as a fee.
 const TOKEN_ACCOUNT_LAMPORTS: u128 = 2_039_280;
 const DEFAULT_UNITS_PER_INSTRUCTION: usize = 200_000;
+/// The default for the system and compute budget programs, which are built into the runtime.
+const BUILTIN_UNITS_PER_INSTRUCTION: usize = 3000;
 const MAX_UNIT_LIMIT: usize = 1_400_000;
 
 enum Instruction {
@@ -59,7 +64,13 @@ pub(super) fn decode_message(message: &VersionedMessage) -> Result<Payment, Stri
             "it creates the token account {account}, but transfers no tokens to it"
         ));
     }
-    let default_limit = message.instructions().len() * DEFAULT_UNITS_PER_INSTRUCTION;
+    let count_default_units = |instruction: &CompiledInstruction| match message
+        .static_account_keys()[usize::from(instruction.program_id_index)]
+    {
+        SYSTEM_PROGRAM | BUDGET_PROGRAM => BUILTIN_UNITS_PER_INSTRUCTION,
+        _ => DEFAULT_UNITS_PER_INSTRUCTION,
+    };
+    let default_limit = message.instructions().iter().map(count_default_units).sum();
     let unit_limit = unit_limit.unwrap_or(default_limit).min(MAX_UNIT_LIMIT);
     let fee = u128::from(message.header().num_required_signatures) * LAMPORTS_PER_SIGNATURE
         + (u128::from(unit_price) * unit_limit as u128).div_ceil(1_000_000)
@@ -119,6 +130,8 @@ fn decode_instruction(
         (&SYSTEM_PROGRAM, [4, 0, 0, 0])
         | (&BUDGET_PROGRAM, [1 | 4, _, _, _, _])
         | (&MEMO_PROGRAM, _) => Ok(Instruction::WithoutEffect),
+        (&MEMO_4_PROGRAM, _) if instruction.accounts.is_empty() => Ok(Instruction::WithoutEffect),
+        (&MEMO_4_PROGRAM, _) => Err(format!("a memo with accounts needs program {MEMO_PROGRAM}")),
         _ => Err(format!("no rule can allow this instruction of program {program}")),
     }
 }

@@ -17,6 +17,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use keymend_wallet::Error;
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rule_versions::RuleVersions;
 use rusqlite::{Connection, OptionalExtension, params};
 use spending::{Charge, Spending};
@@ -37,6 +38,16 @@ const MIN_UPTIME_MS: u64 = DAY_MS + DAY_MS / 24;
 /// A refusal of one request. An outer error is a failure of the ledger.
 type Decision<T> = std::result::Result<T, Error>;
 
+/// What the table `transactions` has of the last 24 hours for one request.
+#[derive(Default)]
+struct Record {
+    /// The charges of all transactions with its spending key.
+    charges: Vec<Charge>,
+    was_signed: bool,
+    /// Present if the row with its spending key describes another request, which must stay readable.
+    other_digest: Option<[u8; 32]>,
+}
+
 /// An open ledger, which no other co-signer can open.
 #[derive(Debug)]
 pub struct Ledger {
@@ -56,7 +67,7 @@ impl Ledger {
         let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
         drop(file.with_context(|| format!("cannot create the ledger {path:?}"))?);
         let schema = include_str!("schema.sql");
-        Ok(Connection::open(path)?.execute_batch(&format!(
+        Ok(open_connection(path)?.execute_batch(&format!(
             "PRAGMA synchronous = EXTRA; BEGIN; {schema}
              PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = 1; COMMIT;"
         ))?)
@@ -68,7 +79,7 @@ impl Ledger {
         lock.try_lock().with_context(|| format!("another co-signer uses the ledger {path:?}"))?;
         let load_ledger = || {
             let missing_log = checkpoint::find_missing_log(path)?;
-            let connection = Connection::open(path)?;
+            let connection = open_connection(path)?;
             let read_pragma =
                 |name| connection.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
             ensure!(
@@ -145,9 +156,8 @@ impl Ledger {
             Err(rejection) => return Ok(Err(rejection)),
         };
         self.spending.follow_clock(&self.connection, now_ms)?;
-        let earlier_charges = self.read_charges(assessment, now_ms)?;
-        let was_signed = earlier_charges.is_some();
-        let mut charges = earlier_charges.unwrap_or_default();
+        let Record { mut charges, was_signed, other_digest } =
+            self.read_record(assessment, now_ms)?;
         let threshold = match self.spending.check_limits(&self.rules, assessment, &charges) {
             Ok(threshold) => threshold,
             Err(reason) => return Ok(Err(Error::Denied(reason))),
@@ -159,10 +169,21 @@ impl Ledger {
             };
         let new_charges =
             self.spending.list_new_charges(&self.rules, assessment, &charges, vote_count, now_ms);
-        if was_signed && new_charges.is_empty() {
+        let (uptime_ms, mut is_changed) = (self.get_uptime_ms(), !new_charges.is_empty());
+        for charge in &mut charges {
+            is_changed |=
+                self.spending.renew_charge(&self.connection, charge, now_ms, uptime_ms)?;
+        }
+        if was_signed && !is_changed {
             return Ok(Ok(()));
         }
-        let uptime_ms = self.get_uptime_ms();
+        if let Some(digest) = other_digest {
+            let statement =
+                "UPDATE OR REPLACE transactions SET digest = ?, charges = '[]' WHERE digest = ?";
+            self.connection
+                .prepare_cached(statement)?
+                .execute([digest, assessment.spending_key])?;
+        }
         for charge in new_charges {
             self.spending.add_charge(&self.connection, &charge, uptime_ms)?;
             charges.push(charge);
@@ -170,35 +191,45 @@ impl Ledger {
         let (summary, charges) =
             (serde_json::to_string(&assessment.summary)?, serde_json::to_string(&charges)?);
         (self.connection.prepare_cached("REPLACE INTO transactions VALUES (?, ?, ?, ?, ?)")?)
-            .execute(params![&assessment.identity, now_ms as i64, summary, charges, uptime_ms])?;
+            .execute(params![
+                &assessment.spending_key,
+                now_ms as i64,
+                summary,
+                charges,
+                uptime_ms
+            ])?;
         Ok(Ok(()))
     }
 
-    /// Returns the charges of the last 24 hours, or `None` if `assessment` was not co-signed in them.
-    fn read_charges(&self, assessment: &Assessment, now_ms: u64) -> Result<Option<Vec<Charge>>> {
-        let start_ms = now_ms.saturating_sub(DAY_MS);
-        let query =
-            "SELECT charges, signed_at_ms FROM transactions WHERE digest = ? AND signed_at_ms > ?";
-        for key in [&assessment.identity, &assessment.summary.digest] {
-            let row: Option<(Option<String>, i64)> = (self.connection.prepare_cached(query)?)
-                .query_row(params![key, start_ms as i64], |row| row.try_into())
-                .optional()?;
-            let Some((text, signed_at_ms)) = row else { continue };
-            let mut charges = match text {
-                Some(text) => serde_json::from_str(&text)?,
-                // Format 1 has charged the whole transaction.
-                None => self.spending.list_new_charges(
-                    &self.rules,
-                    assessment,
-                    &[],
-                    0,
-                    signed_at_ms as u64,
-                ),
-            };
-            charges.retain(|charge: &Charge| charge.time_ms > start_ms);
-            return Ok(Some(charges));
+    fn read_record(&self, assessment: &Assessment, now_ms: u64) -> Result<Record> {
+        let (start_ms, digest) = (now_ms.saturating_sub(DAY_MS), assessment.summary.digest);
+        let read_row = |key: [u8; 32]| {
+            let query = "SELECT charges, unhex(summary ->> 'digest'), signed_at_ms > ?2 FROM transactions WHERE digest = ?1";
+            (self.connection.prepare_cached(query)?)
+                .query_row(params![key, start_ms as i64], |row| {
+                    <(Option<String>, [u8; 32], bool)>::try_from(row)
+                })
+                .optional()
+        };
+        // A row of format 1, or one that another transaction has replaced, has the summary's digest.
+        let own_row = read_row(digest)?.filter(|(_, _, is_recent)| *is_recent);
+        let mut record = Record { was_signed: own_row.is_some(), ..Record::default() };
+        match (read_row(assessment.spending_key)?, own_row) {
+            (Some((Some(text), row_digest, is_recent)), _) => {
+                record.charges = serde_json::from_str(&text)?;
+                record.charges.retain(|charge| charge.time_ms > start_ms);
+                record.was_signed |= is_recent
+                    && (row_digest == digest || assessment.spending_key == assessment.identity);
+                record.other_digest = Some(row_digest).filter(|other| *other != digest);
+            }
+            // Format 1 has charged the whole transaction. These charges are dated now, so none is moved.
+            (_, Some((None, ..))) => {
+                record.charges =
+                    self.spending.list_new_charges(&self.rules, assessment, &[], 0, now_ms);
+            }
+            _ => {}
         }
-        Ok(None)
+        Ok(record)
     }
 
     /// Deletes up to `row_count` old rows of each table, but no rejection.
@@ -219,4 +250,10 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+/// With `psow=0`, a commit is padded to a sector boundary, so a torn write of the next cannot reach it.
+fn open_connection(path: &Path) -> Result<Connection> {
+    let encoded_path = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
+    Ok(Connection::open(format!("file:{encoded_path}?psow=0"))?)
 }

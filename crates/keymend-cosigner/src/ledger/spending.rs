@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use alloy_primitives::U256;
 use anyhow::Result;
+use keymend_types::api::MAX_EXPIRY_MS;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,9 @@ impl Totals {
     }
 }
 
+/// [`Totals::add_totals`] or [`Totals::subtract_totals`].
+type Operation = fn(Totals, &Totals) -> Totals;
+
 /// What one request has added to the totals of a rule.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Charge {
@@ -72,11 +76,6 @@ struct Window {
 }
 
 impl Window {
-    fn add_totals(&mut self, minute: u64, totals: &Totals) {
-        let entry = self.minutes.entry(minute).or_default();
-        (*entry, self.sum) = (entry.add_totals(totals), self.sum.add_totals(totals));
-    }
-
     fn remove_minutes_before(&mut self, first_minute: u64) {
         self.minutes = self.minutes.split_off(&first_minute);
         self.sum = self.minutes.values().fold(Totals::default(), Totals::add_totals);
@@ -120,9 +119,10 @@ impl Spending {
             let mut rows = statement.query([first_minute as i64, self.first_minute as i64])?;
             while let Some(row) = rows.next()? {
                 let totals = Totals::parse_columns(Totals::from_row(row)?)?;
-                self.add_totals(
+                self.update_windows(
                     row.get("version_id")?,
                     row.get::<_, i64>("minute")? as u64,
+                    Totals::add_totals,
                     &totals,
                 );
             }
@@ -131,9 +131,17 @@ impl Spending {
         Ok(())
     }
 
-    fn add_totals(&mut self, version_id: VersionId, minute: u64, totals: &Totals) {
+    fn update_windows(
+        &mut self,
+        version_id: VersionId,
+        minute: u64,
+        operation: Operation,
+        totals: &Totals,
+    ) {
         for index in self.versions.get_rule_indexes(version_id) {
-            self.windows.entry(*index).or_default().add_totals(minute, totals);
+            let Window { minutes, sum } = self.windows.entry(*index).or_default();
+            let entry = minutes.entry(minute).or_default();
+            (*entry, *sum) = (operation(*entry, totals), operation(*sum, totals));
         }
     }
 
@@ -222,17 +230,46 @@ impl Spending {
     pub(super) fn add_charge(
         &mut self,
         connection: &Connection,
+        charge: &Charge,
+        uptime_ms: i64,
+    ) -> Result<()> {
+        self.apply_charge(connection, charge, Totals::add_totals, uptime_ms)
+    }
+
+    /// Moves `charge` to `now_ms`, unless the co-signature that it paid for can still be valid.
+    ///
+    /// That co-signature may have been useless, because the clock was behind.
+    pub(super) fn renew_charge(
+        &mut self,
+        connection: &Connection,
+        charge: &mut Charge,
+        now_ms: u64,
+        uptime_ms: i64,
+    ) -> Result<bool> {
+        let is_due = charge.time_ms + MAX_EXPIRY_MS < now_ms;
+        if is_due {
+            self.apply_charge(connection, charge, Totals::subtract_totals, uptime_ms)?;
+            charge.time_ms = now_ms;
+            self.add_charge(connection, charge, uptime_ms)?;
+        }
+        Ok(is_due)
+    }
+
+    fn apply_charge(
+        &mut self,
+        connection: &Connection,
         Charge { version_id, time_ms, totals }: &Charge,
+        operation: Operation,
         uptime_ms: i64,
     ) -> Result<()> {
         let minute = time_ms / MINUTE_MS;
-        self.add_totals(*version_id, minute, totals);
+        self.update_windows(*version_id, minute, operation, totals);
         let stored = connection
             .prepare_cached("SELECT * FROM spending WHERE minute = ? AND version_id = ?")?
             .query_row(params![minute as i64, version_id], Totals::from_row)
             .optional()?;
         let sum =
-            totals.add_totals(&stored.map(Totals::parse_columns).transpose()?.unwrap_or_default());
+            operation(stored.map(Totals::parse_columns).transpose()?.unwrap_or_default(), totals);
         let [amount, unapproved_amount, fee] =
             [sum.amount, sum.unapproved_amount, sum.fee].map(|value| value.to_string());
         (connection.prepare_cached("REPLACE INTO spending VALUES (?, ?, ?, ?, ?, ?)")?).execute(

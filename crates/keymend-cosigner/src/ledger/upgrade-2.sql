@@ -29,8 +29,8 @@ SELECT minute, version_id, amount, unapproved_amount, fee, 0
 FROM old_spending JOIN rule_versions USING (rule, subject);
 DROP TABLE old_spending;
 
--- `digest` is the transaction's identity, and `charges` what it has added to `spending`, in JSON.
--- A row of format 1 has the summary's digest and NULL.
+-- `digest` is the transaction's spending key, and `charges` what that has added to `spending`, in JSON.
+-- A replaced transaction has its summary's digest and no charges. One of format 1 has that digest and NULL.
 ALTER TABLE transactions ADD COLUMN charges TEXT;
 ALTER TABLE transactions ADD COLUMN uptime_ms INTEGER DEFAULT 0;
 

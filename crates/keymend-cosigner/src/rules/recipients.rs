@@ -68,7 +68,8 @@ impl Recipients {
     /// Reads one address per line. It skips blank lines, comments after `#`, and a header.
     pub(super) fn add_file(&mut self, path: &Path) -> Result<()> {
         let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
-        for (index, line) in text.trim_start_matches('\u{feff}').lines().enumerate() {
+        let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
+        for (index, line) in text.split(['\n', '\r']).enumerate() {
             let address = line.split('#').next().unwrap_or_default().trim().trim_matches('"');
             let is_header = ["address", "recipient"].contains(&&*address.to_ascii_lowercase());
             if !address.is_empty() && !is_header {

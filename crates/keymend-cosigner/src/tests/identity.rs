@@ -181,3 +181,21 @@ fn ledger_of_a082da2f_keeps_its_amounts_votes_and_rejections() {
         assert_eq!(ledger.request_assessment(&assessment, now_ms), expected);
     }
 }
+
+#[test]
+fn transactions_with_one_nonce_count_as_the_largest() {
+    let mut ledger = TestLedger::create(&format_rules());
+    for (nonce, ether, expected) in [
+        (0, 5, "ok"),
+        (0, 7, "ok"),
+        (0, 6, "ok"),
+        (0, 5, "ok"),
+        (1, 4, "denied"),
+        (1, 3, "ok"),
+        (0, 8, "denied"),
+    ] {
+        assert_eq!(ledger.request_transfer(nonce, ether, START_MS), expected, "{nonce} {ether}");
+    }
+    let reader = rusqlite::Connection::open(ledger.directory.path().join("ledger")).unwrap();
+    assert_eq!(reader.query_row("SELECT count(*) FROM transactions", [], |row| row.get(0)), Ok(4));
+}

@@ -248,6 +248,25 @@ fn clock_that_was_ahead_lowers_no_sum() {
     }
 }
 
+#[test]
+fn clock_that_was_behind_shortens_no_amount() {
+    for is_restarted in [false, true] {
+        let mut ledger = TestLedger::create(&format_rules());
+        for (nonce, ether, now_ms, expected) in [
+            (0, 6, START_MS - DAY_MS + MINUTE_MS, "ok"),
+            (0, 6, START_MS, "ok"),
+            (1, 4, START_MS, "ok"),
+            (2, 1, START_MS + DAY_MS, "denied"),
+            (2, 10, START_MS + DAY_MS + 1, "ok"),
+        ] {
+            if is_restarted {
+                ledger = ledger.restart(&format_rules(), now_ms);
+            }
+            assert_eq!(ledger.request_transfer(nonce, ether, now_ms), expected, "{nonce} {now_ms}");
+        }
+    }
+}
+
 /// Returns rules of 10 ether per day, each with its name and the last digits of its recipients.
 fn format_tiers(tiers: &[(&str, &[&str])]) -> String {
     let text = format_rules();

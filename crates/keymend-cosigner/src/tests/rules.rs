@@ -61,6 +61,7 @@ fn files_from_other_editors_give_the_same_rules() {
         is_allowed(format!("\u{feff}Address\r\n\r\n \"{address}\" # Exchange\r\n")),
         Ok(true)
     );
+    assert_eq!(is_allowed(format!("# Exchange\r{RECIPIENT}\r")), Ok(true));
     assert_eq!(is_allowed(format!("# {RECIPIENT}\n")), Ok(false));
     assert!(is_allowed(format!("\n{RECIPIENT},{RECIPIENT}")).unwrap_err().contains("line 2"));
 }

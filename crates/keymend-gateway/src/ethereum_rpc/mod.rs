@@ -6,7 +6,8 @@ mod history;
 mod node;
 mod signer;
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use alloy_primitives::Address;
 use call::Call;
@@ -15,17 +16,22 @@ use error::{
     run_until_stopped,
 };
 use futures_util::future::join_all;
-use keymend_api::{decode_free_form_json, quote_value};
+use keymend_api::quote_value;
 use keymend_client::Namespace;
 use keymend_http::StopToken;
+use keymend_types::api::RequestError;
 use keymend_wallet::ethereum::{derive_address, parse_address};
 use keymend_wallet::{Account, Endpoint, Transaction, TransactionFormat, Wallet};
 use node::EthereumNode;
 use serde_json::{Value, json};
 use signer::Signer;
+use tokio::sync::Semaphore;
 
 /// The limit of geth.
 const MAX_BATCH_SIZE: usize = 1000;
+/// The forwarded calls of one batch that are open at once, and the size of all their results.
+const MAX_FORWARDED_COUNT: usize = 64;
+const MAX_FORWARDED_BYTES: usize = 128 << 20;
 /// The methods that only read or relay. Others can administer the node, or spend from its own accounts.
 const FORWARDED_PREFIXES: [&str; 18] = [
     "eth_baseFee",
@@ -48,29 +54,41 @@ const FORWARDED_PREFIXES: [&str; 18] = [
     "web3_",
 ];
 
-/// The accounts of `POST /ethereum`, and its Ethereum node.
-#[derive(Debug)]
+/// The accounts of `POST /ethereum`, and its Ethereum node. Clones share them.
+#[derive(Clone, Debug)]
 pub struct EthereumRpc {
     node: Option<EthereumNode>,
-    signers: Vec<Arc<Signer>>,
+    /// An element is empty until its key has been read.
+    signers: Arc<[OnceLock<Arc<Signer>>]>,
+}
+
+/// What the forwarded calls of one batch share.
+struct BatchLimits {
+    permits: Semaphore,
+    result_bytes: AtomicUsize,
 }
 
 impl EthereumRpc {
     /// Without `node`, a transaction must be complete, and is only signed.
-    pub fn new(node: Option<Endpoint>) -> Self {
-        Self { node: node.map(EthereumNode), signers: Vec::new() }
+    pub fn new(node: Option<Endpoint>, account_count: usize) -> Self {
+        let signers = vec![OnceLock::new(); account_count].into();
+        Self { node: node.map(EthereumNode), signers }
     }
 
-    /// Adds an `ecdsa-secp256k1` account of `namespace`.
-    pub async fn add_account(
-        &mut self,
+    /// Sets the account at `index` to an `ecdsa-secp256k1` account of `namespace`.
+    pub async fn set_account(
+        &self,
+        index: usize,
         wallet: &Wallet,
         namespace: Namespace,
         account: Account,
     ) -> keymend_wallet::Result<()> {
         wallet.check_namespace(std::slice::from_ref(&account), Some(namespace)).await?;
         let address = derive_address(&wallet.fetch_account_key(account.clone()).await?)?;
-        self.signers.push(Arc::new(Signer::new(address, account)));
+        // An address that is listed twice must have one history.
+        let signer = self.find_signer(address);
+        self.signers[index]
+            .get_or_init(|| signer.unwrap_or_else(|_| Arc::new(Signer::new(address, account))));
         Ok(())
     }
 
@@ -79,8 +97,13 @@ impl EthereumRpc {
         &self,
         wallet: &Wallet,
         stop: &StopToken,
-        body: &[u8],
+        body: std::result::Result<Value, RequestError>,
     ) -> Value {
+        let limits = BatchLimits {
+            permits: Semaphore::new(MAX_FORWARDED_COUNT),
+            result_bytes: AtomicUsize::new(0),
+        };
+
         let answer_call = async |mut call: Value| {
             let params = call.get_mut("params").map(Value::take).filter(|params| !params.is_null());
             let params = params.unwrap_or(json!([]));
@@ -89,7 +112,8 @@ impl EthereumRpc {
                     self.execute_transaction(wallet, stop, method, &params[0]).await
                 }
                 Some(method) => {
-                    run_until_stopped(stop, self.execute_method(wallet, method, params)).await
+                    run_until_stopped(stop, self.execute_method(wallet, &limits, method, params))
+                        .await
                 }
                 None => Err(RpcError::new(
                     INVALID_REQUEST,
@@ -100,7 +124,7 @@ impl EthereumRpc {
             };
             build_answer(&call["id"], result)
         };
-        match decode_free_form_json(body) {
+        match body {
             Ok(Value::Array(calls)) if (1..=MAX_BATCH_SIZE).contains(&calls.len()) => {
                 join_all(calls.into_iter().map(answer_call).collect::<Vec<_>>()).await.into()
             }
@@ -109,16 +133,27 @@ impl EthereumRpc {
         }
     }
 
-    async fn execute_method(&self, wallet: &Wallet, method: &str, params: Value) -> Result<Value> {
+    async fn execute_method(
+        &self,
+        wallet: &Wallet,
+        limits: &BatchLimits,
+        method: &str,
+        params: Value,
+    ) -> Result<Value> {
         let (format, address_index) = match method {
             "eth_accounts" | "eth_requestAccounts" => {
-                return Ok(self.signers.iter().map(|signer| signer.address.to_string()).collect());
+                // A shorter list would move another account to the first index.
+                let signers = self
+                    .signers
+                    .iter()
+                    .map(|signer| signer.get().ok_or_else(describe_unread_account));
+                return signers.map(|signer| Ok(signer?.address.to_string())).collect();
             }
             "personal_sign" => (TransactionFormat::PersonalMessage, 1),
             "eth_sign" => (TransactionFormat::PersonalMessage, 0),
             "eth_signTypedData" | "eth_signTypedData_v4" => (TransactionFormat::TypedData, 0),
             _ if FORWARDED_PREFIXES.iter().any(|prefix| method.starts_with(prefix)) => {
-                return self.get_node(method)?.call_method(method, params).await;
+                return limits.forward_call(self.get_node(method)?, method, params).await;
             }
             _ => {
                 let message = format!("the method {} is not supported", quote_value(method));
@@ -129,7 +164,15 @@ impl EthereumRpc {
             |problem| RpcError::new(INVALID_PARAMS, format!("params[{address_index}]: {problem}")),
         )?;
         let accounts = [self.find_signer(address)?.account.clone()];
-        let message = Transaction::from_json(format, params[1 - address_index].clone())?;
+        let content = &params[1 - address_index];
+        // Other signers read a string without the prefix as text.
+        if format == TransactionFormat::PersonalMessage
+            && content.as_str().is_some_and(|text| !text.is_empty() && !text.starts_with("0x"))
+        {
+            let message = format!("params[{}] is not hex with the prefix 0x", 1 - address_index);
+            return Err(RpcError::new(INVALID_PARAMS, message));
+        }
+        let message = Transaction::from_json(format, content.clone())?;
         Ok(wallet.sign_transaction(&accounts, &message).await?.encode_text().into())
     }
 
@@ -158,7 +201,11 @@ impl EthereumRpc {
     }
 
     fn find_signer(&self, address: Address) -> Result<Arc<Signer>> {
-        self.signers.iter().find(|signer| signer.address == address).cloned().ok_or_else(|| {
+        let mut signers = self.signers.iter().filter_map(OnceLock::get);
+        signers.find(|signer| signer.address == address).cloned().ok_or_else(|| {
+            if self.signers.iter().any(|signer| signer.get().is_none()) {
+                return describe_unread_account();
+            }
             RpcError::new(
                 INVALID_PARAMS,
                 format!("{address} is no --ethereum-account of the gateway"),
@@ -174,6 +221,33 @@ impl EthereumRpc {
             )
         })
     }
+}
+
+impl BatchLimits {
+    async fn forward_call(
+        &self,
+        node: &EthereumNode,
+        method: &str,
+        params: Value,
+    ) -> Result<Value> {
+        let _permit = self.permits.acquire().await;
+        let check_size = |byte_count| {
+            if self.result_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count
+                <= MAX_FORWARDED_BYTES
+            {
+                return Ok(());
+            }
+            Err(RpcError::unavailable(format!(
+                "the results of the batch exceed {MAX_FORWARDED_BYTES} bytes"
+            )))
+        };
+        check_size(0)?;
+        node.call_with_size_check(method, params, check_size).await
+    }
+}
+
+fn describe_unread_account() -> RpcError {
+    RpcError::unavailable("the gateway has not yet read the key of each --ethereum-account")
 }
 
 fn build_answer(id: &Value, result: Result<Value>) -> Value {

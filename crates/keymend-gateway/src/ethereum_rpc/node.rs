@@ -35,11 +35,22 @@ pub(super) enum Outcome {
 pub(super) struct EthereumNode(pub(super) Endpoint);
 
 impl EthereumNode {
-    pub(super) async fn call_method(&self, method: &str, params: Value) -> Result<Value> {
+    async fn call_method(&self, method: &str, params: Value) -> Result<Value> {
+        self.call_with_size_check(method, params, |_| Ok(())).await
+    }
+
+    /// Passes the length of the answer to `check_size` before it decodes that.
+    pub(super) async fn call_with_size_check(
+        &self,
+        method: &str,
+        params: Value,
+        check_size: impl FnOnce(usize) -> Result<()>,
+    ) -> Result<Value> {
         let body = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
         let answer = self.0.post_json("", None, body.to_string().into(), TIMEOUT).await;
         let fail = |problem| RpcError::unavailable(format!("{method}: Ethereum node {problem}"));
         let (status, body) = answer.map_err(fail)?;
+        check_size(body.len())?;
         let mut fields: serde_json::Map<_, _> = serde_json::from_slice(&body).unwrap_or_default();
         match (fields.remove("error"), fields.remove("result")) {
             (Some(error @ Value::Object(_)), _) => Err(RpcError(error)),

@@ -1,7 +1,9 @@
 //! EIP-712 typed data.
 
+use std::collections::HashMap;
+
 use alloy_dyn_abi::{DynSolType, Resolver, TypedData};
-use alloy_primitives::B256;
+use alloy_primitives::{B256, keccak256};
 use keymend_api::quote_value;
 use serde::Deserialize;
 use serde_json::{Map, Value};
@@ -58,24 +60,36 @@ pub(crate) fn decode_typed_data(value: &Value) -> Result<(TypedData, B256)> {
         primary_type,
         message: message.into(),
     };
-    // The library hashes the fields that `domain` has, and other signers those that `types` declares.
-    if value["types"].get(DOMAIN_TYPE).is_some() {
-        let declared = typed_data.resolver.encode_type(DOMAIN_TYPE);
-        let declared = declared.map_err(|error| reject("types.EIP712Domain", &error))?;
-        let domain_type = typed_data.domain.encode_type();
-        if declared != domain_type {
-            let problem = format!("it declares {declared}, but domain has {domain_type}");
-            return Err(reject("types.EIP712Domain", &problem));
-        }
-    }
+    let domain_separator = match value["types"].get(DOMAIN_TYPE) {
+        Some(_) => hash_declared_domain(&typed_data)
+            .map_err(|problem| reject("types.EIP712Domain", &problem))?,
+        None => typed_data.domain.separator(),
+    };
+    let mut signed_bytes = [&[0x19, 1][..], &domain_separator[..]].concat();
     if typed_data.primary_type != DOMAIN_TYPE {
         let message_type = typed_data.resolver.resolve(&typed_data.primary_type);
         let message_type = message_type.map_err(|error| reject("types or primaryType", &error))?;
         check_value(&message_type, &typed_data.message)
             .map_err(|(path, problem)| reject(&format!("message{path}"), &problem))?;
+        signed_bytes.extend(typed_data.hash_struct().map_err(|error| reject("message", &error))?);
     }
-    let digest = typed_data.eip712_signing_hash().map_err(|error| reject("message", &error))?;
-    Ok((typed_data, digest))
+    Ok((typed_data, keccak256(signed_bytes)))
+}
+
+/// Hashes the fields of `domain` in their declared order. A co-signer must see no unsigned field.
+fn hash_declared_domain(TypedData { domain, resolver, .. }: &TypedData) -> Result<B256, String> {
+    fn list_fields(encoding: &str) -> Vec<&str> {
+        encoding.split(['(', ',', ')']).skip(1).filter(|field| !field.is_empty()).collect()
+    }
+    let declared = resolver.encode_type(DOMAIN_TYPE).map_err(|error| error.to_string())?;
+    let (actual, words) = (domain.encode_type(), domain.encode_data());
+    let mut words: HashMap<_, _> = list_fields(&actual).into_iter().zip(words.chunks(32)).collect();
+    let ordered: Option<Vec<_>> =
+        list_fields(&declared).iter().map(|field| words.remove(field)).collect();
+    let ordered = ordered.filter(|_| words.is_empty());
+    let ordered =
+        ordered.ok_or_else(|| format!("it declares {declared}, but domain has {actual}"))?;
+    Ok(keccak256([&keccak256(&declared)[..], &ordered.concat()].concat()))
 }
 
 /// Returns the path of the first invalid field of `value`, and its problem.

@@ -31,8 +31,9 @@ pub struct BitcoinTransaction {
     pub psbt: Psbt,
     /// For each output, the account that alone can spend it, if that is one of the signing keys.
     pub output_owners: Vec<Option<Account>>,
-    /// The fee according to the PSBT's amounts. See [`Self::find_unproven_input`].
-    pub fee: Amount,
+    /// The fee according to the PSBT's amounts, if it has all. See [`Self::find_unproven_input`].
+    pub fee: Option<Amount>,
+    /// Has `TxOut::NULL` for another party's input without UTXO data.
     spent_outputs: Vec<TxOut>,
     /// For each signing request, the index of its input.
     spends: Vec<(usize, Spend)>,
@@ -51,19 +52,41 @@ impl BitcoinTransaction {
         let spent_outputs = (psbt.inputs.iter().zip(&psbt.unsigned_tx.input).enumerate())
             .map(|(index, (input, spend))| find_spent_output(index, input, spend))
             .collect::<Result<Vec<_>>>()?;
-        let fee = compute_fee(&spent_outputs, &psbt.unsigned_tx.output)?;
+        let unknown_index = spent_outputs.iter().position(Option::is_none);
+        let reject_unknown =
+            |index| reject_input(index, "it has neither witness_utxo nor non_witness_utxo");
+        let spent_outputs: Vec<_> =
+            spent_outputs.into_iter().map(|output| output.unwrap_or(TxOut::NULL)).collect();
+        let fee =
+            unknown_index.is_none().then(|| compute_fee(&spent_outputs, &psbt.unsigned_tx.output));
+        let fee = fee.transpose()?;
         let finder = KeyFinder::new(keys)?;
         let mut cache = SighashCache::new(&psbt.unsigned_tx);
         let (mut spends, mut arguments) = (Vec::new(), Vec::new());
         for (index, input) in psbt.inputs.iter().enumerate().filter(|(_, input)| !is_final(input)) {
+            if spent_outputs[index] == TxOut::NULL {
+                match finder.has_own_origin(input)? {
+                    true => return Err(reject_unknown(index)),
+                    false => continue,
+                }
+            }
             for (account, spend) in
                 finder.list_spends(input, &spent_outputs[index].script_pubkey)?
             {
+                // A Taproot signature covers the outputs that all inputs spend.
+                if let (Spend::TaprootKey(_) | Spend::TaprootLeaf(..), Some(index)) =
+                    (&spend, unknown_index)
+                {
+                    return Err(reject_unknown(index));
+                }
                 let digest = compute_digest(&mut cache, index, input, &spent_outputs, &spend)?;
                 let tweak = if let Spend::TaprootKey(tweak) = spend { tweak } else { Tweak::None };
                 arguments.push(account.build_arguments(Payload::Digest(digest), tweak));
                 spends.push((index, spend));
             }
+        }
+        if let Some(index) = unknown_index.filter(|_| spends.is_empty()) {
+            return Err(reject_unknown(index));
         }
         if spends.is_empty() {
             return Err(reject_field(
@@ -152,17 +175,16 @@ fn reject_input(index: usize, problem: impl Display) -> Error {
 }
 
 /// Returns the output that `spend` consumes, after checking any previous transaction against its ID.
-fn find_spent_output(index: usize, input: &Input, spend: &TxIn) -> Result<TxOut> {
+fn find_spent_output(index: usize, input: &Input, spend: &TxIn) -> Result<Option<TxOut>> {
     let Some(previous) = &input.non_witness_utxo else {
-        let problem = "it has neither witness_utxo nor non_witness_utxo";
-        return input.witness_utxo.clone().ok_or_else(|| reject_input(index, problem));
+        return Ok(input.witness_utxo.clone());
     };
     let outpoint = spend.previous_output;
     match previous.output.get(outpoint.vout as usize) {
         Some(output) if input.witness_utxo.as_ref().is_some_and(|other| other != output) => {
             Err(reject_input(index, "witness_utxo differs from the output of non_witness_utxo"))
         }
-        Some(output) if previous.compute_txid() == outpoint.txid => Ok(output.clone()),
+        Some(output) if previous.compute_txid() == outpoint.txid => Ok(Some(output.clone())),
         _ => Err(reject_input(index, format!("non_witness_utxo does not contain {outpoint}"))),
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The origins in a PSBT are only hints: a key counts if it yields the actual output script.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 
 use bitcoin::bip32::DerivationPath;
@@ -48,12 +48,21 @@ impl ChildKey<'_> {
     }
 }
 
+/// The children that the first keys of a request have at one origin.
+#[derive(Default)]
+struct Children<'a> {
+    root_count: usize,
+    by_public_key: HashMap<Vec<u8>, ChildKey<'a>>,
+}
+
 /// The accounts of one request.
 pub(super) struct KeyFinder<'a> {
     keys: &'a [AccountKey],
     /// The accounts themselves, which need no origin.
     by_public_key: HashMap<Vec<u8>, ChildKey<'a>>,
     by_script: HashMap<ScriptBuf, (Account, Spend)>,
+    /// By scheme and origin, so that a sweep of many keys derives each child once.
+    children: RefCell<HashMap<(Scheme, Vec<u32>), Children<'a>>>,
     step_count: Cell<usize>,
 }
 
@@ -80,7 +89,13 @@ impl<'a> KeyFinder<'a> {
             }
             by_public_key.insert(public_key, child);
         }
-        Ok(Self { keys, by_public_key, by_script, step_count: Cell::new(0) })
+        Ok(Self {
+            keys,
+            by_public_key,
+            by_script,
+            children: RefCell::default(),
+            step_count: Cell::new(0),
+        })
     }
 
     /// Returns the signatures that the accounts or their children contribute to spending `script`.
@@ -109,7 +124,33 @@ impl<'a> KeyFinder<'a> {
             let child = self.find_child(&key.to_bytes(), Some(path))?;
             spends.extend(child.map(|child| (child.get_account(), spend)));
         }
+        // An account itself needs no origin.
+        let instructions = input.witness_script.iter().flat_map(|inner| inner.instructions());
+        for instruction in instructions.map_while(|result| result.ok()).filter(|_| has_script) {
+            let bytes = instruction.push_bytes().map_or(&[][..], |bytes| bytes.as_bytes());
+            if let Some(account) = self.by_public_key.get(bytes).map(ChildKey::get_account)
+                && let Ok(key) = CompressedPublicKey::from_slice(bytes)
+                && spends.iter().all(|(other, _)| *other != account)
+            {
+                spends.push((account, Spend::WitnessScript(key)));
+            }
+        }
         Ok(spends)
+    }
+
+    /// Returns whether an origin or the internal key of `input` is that of an account or its child.
+    pub(super) fn has_own_origin(&self, input: &Input) -> Result<bool> {
+        let ecdsa_keys = (input.bip32_derivation.iter())
+            .map(|(key, (_, path))| (key.serialize().to_vec(), Some(path)));
+        let taproot_keys = (input.tap_key_origins.iter())
+            .map(|(key, (_, (_, path)))| (key.serialize().to_vec(), Some(path)));
+        let internal_key = input.tap_internal_key.map(|key| (key.serialize().to_vec(), None));
+        for (key, path) in ecdsa_keys.chain(taproot_keys).chain(internal_key) {
+            if self.find_child(&key, path)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Prefers the key path, which needs no other signature.
@@ -160,23 +201,32 @@ impl<'a> KeyFinder<'a> {
         }
         let Some(origin) = origin.map(DerivationPath::to_u32_vec) else { return Ok(None) };
         let scheme = if public_key.len() == 32 { Scheme::Bip340 } else { Scheme::EcdsaSecp256k1 };
-        for root in self.keys.iter().filter(|root| root.descriptor.scheme == scheme) {
+        let mut cache = self.children.borrow_mut();
+        let Children { root_count, by_public_key } =
+            cache.entry((scheme, origin.clone())).or_default();
+        while !by_public_key.contains_key(public_key)
+            && let Some(root) = self.keys.get(*root_count)
+        {
+            *root_count += 1;
+            if root.descriptor.scheme != scheme {
+                continue;
+            }
             let depth = usize::from(root.descriptor.get_xpub_position()[0]);
             let suffix = origin.get(depth..).filter(|_| depth > 0);
             for path in suffix.into_iter().chain([&origin[..]]) {
                 self.step_count.set(self.step_count.get() + path.len() + 1);
                 if self.step_count.get() > MAX_DERIVATION_STEP_COUNT {
                     let problem = format!(
-                        "its key origins need more than {MAX_DERIVATION_STEP_COUNT} derivation steps; pass fewer accounts"
+                        "its key origins need more than {MAX_DERIVATION_STEP_COUNT} derivation steps; pass each child as KEY_ID/m/0/1"
                     );
                     return Err(reject_field(FORMAT, problem));
                 }
                 // A hardened path belongs to another signer.
-                if root.derive_child_key(path, Tweak::None).is_ok_and(|key| key == public_key) {
-                    return Ok(Some(ChildKey { root, path: path.to_vec() }));
+                if let Ok(key) = root.derive_child_key(path, Tweak::None) {
+                    by_public_key.entry(key).or_insert(ChildKey { root, path: path.to_vec() });
                 }
             }
         }
-        Ok(None)
+        Ok(by_public_key.get(public_key).cloned())
     }
 }

@@ -3,9 +3,11 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use clap::Args;
+use futures_util::{StreamExt, stream};
 use keymend_client::Client;
 use keymend_gateway::{AccessKey, EthereumRpc, Gateway, TokenApi};
 use keymend_http::bind_listener;
@@ -19,6 +21,10 @@ use zeroize::Zeroizing;
 use super::key::DEFAULT_NAMESPACE;
 use super::transaction::{AccountReference, convert_wallet_error};
 use crate::context::Context;
+use crate::output::print_diagnostic;
+
+const MAX_CONCURRENT_READ_COUNT: usize = 256;
+const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Args)]
 pub struct Arguments {
@@ -63,13 +69,24 @@ impl Arguments {
             let Some(result) = stop.run_until_cancelled(self.create_gateway(context)).await else {
                 return Ok(());
             };
-            let (gateway, listener) = result?;
-            gateway.serve_connections(listener, stop).await;
-            Ok(())
+            let (gateway, listener, accounts) = result?;
+            let retry_accounts = async {
+                if let Some(accounts) = accounts {
+                    accounts.retry_reads(context).await;
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = gateway.serve_connections(listener, stop) => Ok(()),
+                never = retry_accounts => never,
+            }
         })
     }
 
-    async fn create_gateway(self, context: &Context) -> Result<(Gateway, TcpListener)> {
+    async fn create_gateway(
+        self,
+        context: &Context,
+    ) -> Result<(Gateway, TcpListener, Option<UnreadAccounts>)> {
         let Self { namespace, listen, allow_remote, .. } = self;
         ensure!(
             listen.ip().is_loopback() || allow_remote,
@@ -85,7 +102,7 @@ impl Arguments {
         let access_key = self.access_key_id.as_ref().zip(self.secret_file.as_ref());
         let access_key = access_key.map(load_access_key).transpose()?;
         let client = context.create_client()?;
-        let token_api = self.create_token_api(context, &client).await?;
+        let (token_api, accounts) = self.create_token_api(context, &client).await?.unzip();
         ensure!(
             access_key.is_none()
                 || !keymend_gateway::lacks_read_permission(&client, namespace).await,
@@ -104,28 +121,68 @@ impl Arguments {
         )?;
         let mut gateway = Gateway::new(client, namespace, access_key);
         gateway.token_api = token_api;
-        Ok((gateway, listener))
+        Ok((gateway, listener, accounts))
     }
 
     async fn create_token_api(
         self,
         context: &Context,
         client: &Client,
-    ) -> Result<Option<TokenApi>> {
+    ) -> Result<Option<(TokenApi, UnreadAccounts)>> {
         let Some(path) = &self.token_file else { return Ok(None) };
         let token = read_secret("--token-file", path)?;
         // The parser of arguments would quote the URL, which can contain an API key.
         let node = self.ethereum_rpc.map(|url| url.parse()).transpose();
-        let mut rpc = EthereumRpc::new(node.map_err(anyhow::Error::msg).context("--ethereum-rpc")?);
+        let node = node.map_err(anyhow::Error::msg).context("--ethereum-rpc")?;
+        let rpc = EthereumRpc::new(node, self.ethereum_account.len());
         let wallet = Wallet::new(client.clone(), self.cosigner_url);
-        for reference in &self.ethereum_account {
-            let account = reference.resolve_account(context).await.context("--ethereum-account")?;
-            let result = rpc.add_account(&wallet, self.namespace, account).await;
-            result.map_err(convert_wallet_error).context("--ethereum-account")?;
+        let api = TokenApi::new(&token, wallet.clone(), rpc.clone());
+        let api = api.with_context(|| format!("--token-file {path:?}"))?;
+        let references = self.ethereum_account.into_iter().enumerate().collect();
+        let mut accounts = UnreadAccounts { rpc, wallet, namespace: self.namespace, references };
+        // One key without a quorum must not keep the others from signing.
+        for error in accounts.read_accounts(context).await {
+            if !error.downcast_ref().is_some_and(keymend_client::Error::is_retryable) {
+                return Err(error);
+            }
+            print_diagnostic(format_args!("warning: {error:#}; the gateway keeps trying"));
         }
-        TokenApi::new(&token, wallet, rpc)
-            .map(Some)
-            .with_context(|| format!("--token-file {path:?}"))
+        Ok(Some((api, accounts)))
+    }
+}
+
+/// The values of `--ethereum-account` that `rpc` still lacks, with their indexes.
+struct UnreadAccounts {
+    rpc: EthereumRpc,
+    wallet: Wallet,
+    namespace: Namespace,
+    references: Vec<(usize, AccountReference)>,
+}
+
+impl UnreadAccounts {
+    /// Returns the error of each account that remains.
+    async fn read_accounts(&mut self, context: &Context) -> Vec<anyhow::Error> {
+        let read_account = async |(index, reference): &(usize, AccountReference)| {
+            let account = reference.resolve_account(context).await.context("--ethereum-account")?;
+            let result =
+                self.rpc.set_account(*index, &self.wallet, self.namespace, account.clone()).await;
+            result
+                .map_err(convert_wallet_error)
+                .with_context(|| format!("--ethereum-account {account}"))
+        };
+        let reads =
+            stream::iter(&self.references).map(read_account).buffered(MAX_CONCURRENT_READ_COUNT);
+        let results: Vec<_> = reads.collect().await;
+        let mut failures = results.iter().map(Result::is_err);
+        self.references.retain(|_| failures.next() == Some(true));
+        results.into_iter().filter_map(Result::err).collect()
+    }
+
+    async fn retry_reads(mut self, context: &Context) {
+        while !self.references.is_empty() {
+            tokio::time::sleep(READ_RETRY_DELAY).await;
+            self.read_accounts(context).await;
+        }
     }
 }
 

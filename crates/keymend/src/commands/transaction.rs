@@ -7,13 +7,12 @@ use anyhow::{Context as _, Result, anyhow};
 use clap::{ArgGroup, Args};
 use keymend_protocol::KeyId;
 use keymend_wallet::{
-    Account, Endpoint, Error, MAX_TRANSACTION_BYTES, Transaction, TransactionFormat, Wallet,
+    Account, Endpoint, Error, MAX_BODY_BYTES, Transaction, TransactionFormat, Wallet,
 };
 
 use super::key::reference::KeyReference;
 use super::payload::read_input;
 use crate::context::Context;
-use crate::failure::Failure;
 
 /// The options of `keymend sign` that concern only raw messages and digests.
 const RAW_OPTIONS: [&str; 7] =
@@ -63,7 +62,7 @@ impl TransactionArguments {
         let Some((format, Some(path))) = files.into_iter().find(|(_, path)| path.is_some()) else {
             return Ok(None);
         };
-        let content = read_input(path, MAX_TRANSACTION_BYTES);
+        let content = read_input(path, MAX_BODY_BYTES);
         let content = content.with_context(|| format!("cannot read {path:?}"))?;
         Transaction::parse(format, &content).map(Some).with_context(|| format!("{path:?}"))
     }
@@ -118,7 +117,6 @@ pub fn convert_wallet_error(error: Error) -> anyhow::Error {
     match error {
         Error::Cluster(error) => error.into(),
         Error::InvalidInput(message) => anyhow!(message),
-        _ if error.is_retryable() => Failure::Unavailable(error.to_string()).into(),
-        _ => Failure::Refused(error.to_string()).into(),
+        _ => error.into(),
     }
 }

@@ -98,6 +98,9 @@ class AsyncClient:
         self, account: str, transaction: Mapping[str, object] | bytes | str
     ) -> SignedTransaction:
         """Sign the complete fields of `eth_signTransaction`, or an encoded unsigned transaction."""
+        if isinstance(transaction, Mapping) and transaction.get("to") == b"":
+            # This is how web3.py marks the creation of a contract.
+            transaction = {**transaction, "to": None}
         return await self._sign_content(account, "ethereum_transaction", encode_json(transaction))
 
     async def sign_typed_data(

@@ -1,0 +1,114 @@
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use futures_util::{FutureExt, StreamExt, stream};
+use http::header::CONNECTION;
+use http_body_util::{Full, StreamBody};
+use hyper::body::Frame;
+use keymend_api::Resolver;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::client::MAX_REQUEST_COUNT;
+use crate::server::MAX_CONNECTION_COUNT;
+use crate::*;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn start_server<S: Send + Sync + 'static, F: Future<Output = Response> + Send + 'static>(
+    state: Arc<S>,
+    answer_request: fn(Arc<S>, Request) -> F,
+) -> SocketAddr {
+    let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(serve_connections(listener, state, answer_request));
+    address
+}
+
+async fn post_request(endpoint: &Endpoint) -> Result<(), String> {
+    endpoint.post_json("", None, Bytes::new(), TIMEOUT).await.map(drop)
+}
+
+#[tokio::test]
+async fn callers_that_are_idle_or_do_not_read_lock_nobody_out() {
+    for request in ["", "GET /long HTTP/1.1\r\n\r\n"] {
+        // The body exceeds the buffers of both sockets.
+        let address =
+            start_server(Arc::new(Bytes::from(vec![0; 64 << 20])), |body, request| async move {
+                Response::new(if request.uri() == "/long" {
+                    (*body).clone().into()
+                } else {
+                    Full::default()
+                })
+            });
+        let mut streams = Vec::new();
+        for _ in 0..MAX_CONNECTION_COUNT {
+            streams.push(TcpStream::connect(address).await.unwrap());
+            streams.last_mut().unwrap().write_all(request.as_bytes()).await.unwrap();
+        }
+        post_request(&format!("http://{address}").parse().unwrap()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn client_bounds_its_connections_during_a_stall() {
+    let state = Arc::new((AtomicUsize::new(0), Semaphore::new(0)));
+    let address = start_server(state.clone(), |state, _| async move {
+        state.0.fetch_add(1, Ordering::Relaxed);
+        drop(state.1.acquire().await);
+        Response::default()
+    });
+    let endpoint = format!("http://{address}").parse().unwrap();
+    let end_stall = async {
+        while state.0.load(Ordering::Relaxed) < MAX_REQUEST_COUNT {
+            sleep(Duration::from_millis(10)).await;
+        }
+        sleep(Duration::from_millis(200)).await;
+        assert_eq!(state.0.load(Ordering::Relaxed), MAX_REQUEST_COUNT);
+        state.1.close();
+    };
+    let requests = join_all((0..2 * MAX_REQUEST_COUNT).map(|_| post_request(&endpoint)));
+    let (results, ending) = tokio::join!(requests, timeout(TIMEOUT, end_stall));
+    assert!(ending.is_ok() && results.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn client_keeps_its_addresses_during_a_dns_outage() {
+    let address = start_server(Arc::new(()), |_, _| async {
+        http::Response::builder().header(CONNECTION, "close").body(Full::default()).unwrap()
+    });
+    let has_answered = AtomicBool::new(false);
+    let resolver = Resolver::new(move |_| match has_answered.swap(true, Ordering::Relaxed) {
+        true => Err(io::Error::other("the name server is down")),
+        false => Ok(vec![address]),
+    });
+    let url = format!("http://cosigner.invalid:{}", address.port());
+    let endpoint = Endpoint::with_resolver(&url, resolver).unwrap();
+    for _ in 0..3 {
+        post_request(&endpoint).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn bodies_are_charged_as_they_arrive_and_never_wait() {
+    let budget = BodyBudget::new(100_000);
+    let read_bytes = async |length| {
+        budget.read_body(Full::new(Bytes::from(vec![0; length])), 100_000).await.map(drop)
+    };
+    let frame = Ok::<_, io::Error>(Frame::data(Bytes::from(vec![0; 60_000])));
+    let stalled_body = StreamBody::new(stream::iter([frame]).chain(stream::pending()));
+    let mut stalled_read = Box::pin(budget.read_body(stalled_body, 100_000));
+    assert!((&mut stalled_read).now_or_never().is_none());
+    assert_eq!(read_bytes(50_000).await, Ok(()));
+    assert!(matches!(read_bytes(60_000).await, Err(BodyError::Overloaded(_))));
+    drop(stalled_read);
+    assert_eq!(read_bytes(100_000).await, Ok(()));
+    assert!(matches!(read_bytes(100_001).await, Err(BodyError::Invalid(_))));
+}
