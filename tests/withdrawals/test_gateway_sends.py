@@ -228,6 +228,14 @@ def test_approved_transaction_replaces_no_other_payment(service, is_restarted):
     service.assert_paid_once([withdrawal], [transaction_hash])
 
 
+def test_call_with_its_own_nonce_can_be_repeated_after_a_kill(service):
+    withdrawal = service.build_withdrawal(nonce=0)
+    transaction_hash = service.withdraw_with_retries(withdrawal)
+    service.restart_gateway()
+    service.expect_error(withdrawal, -32000, "nonce_used")
+    service.assert_paid_once([withdrawal], [transaction_hash])
+
+
 def test_equal_withdrawals_are_not_merged(service):
     withdrawal = service.build_withdrawal(9 * ETHER)
     first, second = (service.expect_error(withdrawal, -32002, "approval_pending") for _ in "ab")

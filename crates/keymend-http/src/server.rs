@@ -24,7 +24,7 @@ use crate::StopToken;
 /// Callers open one connection per concurrent request, so a stall causes a burst of connections.
 const BACKLOG: u32 = 4096;
 /// S6: a connection carries one request at a time, so this also bounds the requests in flight.
-pub(crate) const MAX_CONNECTION_COUNT: usize = if cfg!(test) { 128 } else { 8192 };
+pub(crate) const MAX_CONNECTION_COUNT: usize = if cfg!(test) { 32 } else { 8192 };
 const MAX_HEAD_BYTES: usize = 32 << 10;
 /// Bounds the wait for a request's head, which includes a connection's idle time.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);

@@ -307,10 +307,15 @@ impl Signer {
             Outcome::Unknown(problem) => {
                 Err(RpcError::unavailable(problem).with_data("code", "outcome_unknown".into()))
             }
-            Outcome::NonceUsed(_) if !is_new => {
-                Err(RpcError::nonce_used(nonce, "this or another transaction"))
+            // The transaction can be an earlier attempt of this call, also one of another process.
+            Outcome::NonceUsed(error) => {
+                if is_new {
+                    history.release_nonce(nonce, payment);
+                }
+                let owner = format!("this or another transaction ({})", error.get_message());
+                Err(RpcError::nonce_used(nonce, owner))
             }
-            Outcome::NonceUsed(error) | Outcome::Refused(error) => {
+            Outcome::Refused(error) => {
                 history.release_nonce(nonce, payment);
                 Err(error.into_refusal())
             }
