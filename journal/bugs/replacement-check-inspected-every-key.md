@@ -19,3 +19,5 @@ view of its peers lags, or if a node of `R` does not answer, the command repeats
 A request for one key does not wait for the verification of a node's shares (R7), so it goes only to nodes that have just answered an inspection that does.
 
 Test: `lost_keys::check_of_a_replacement_downloads_only_the_keys_at_risk`. With 1,000 keys, the command received 14.1 MB before the fix; the test allows 0.5 MB.
+
+The tester's script then approved the replacement after 8.2 s, with 6 nodes of 650,000 shares each on 3 busy cores.

@@ -40,6 +40,33 @@ impl MixedCluster {
         std::os::unix::fs::symlink(BINARY, &link).unwrap();
         let options = ClusterOptions::new(link, workspace.get_directory(), node_count);
         let nodes = LocalCluster::start(ClusterOptions { zone_count, ..options }).await.unwrap();
+        Self::from_nodes(workspace, nodes, link_directory).await
+    }
+
+    /// Has `binary` create the cluster, which then has the cluster version of that release.
+    async fn start_previous_release(binary: &Path) -> Self {
+        let (workspace, link_directory) = (Workspace::new(), tempfile::tempdir().unwrap());
+        let link = link_directory.path().join("keymend");
+        std::os::unix::fs::symlink(binary, &link).unwrap();
+        for arguments in [&["up", "--nodes", "8"][..], &["down"]] {
+            let mut command = Command::new(binary);
+            command.arg("local").args(arguments).arg("--directory").arg(workspace.get_directory());
+            check_output(command.output().unwrap(), 0, arguments[0]);
+        }
+        let options = ClusterOptions::new(link, workspace.get_directory(), 8);
+        let nodes = LocalCluster::attach(options).unwrap();
+        for node_id in nodes.get_node_ids() {
+            workspace.wait_for_unlock(node_id.0);
+            nodes.restart_node(node_id).await.unwrap();
+        }
+        Self::from_nodes(workspace, nodes, link_directory).await
+    }
+
+    async fn from_nodes(
+        workspace: Workspace,
+        nodes: LocalCluster,
+        link_directory: tempfile::TempDir,
+    ) -> Self {
         nodes.wait_until_ready(&nodes.get_node_ids(), TIMEOUT).await.unwrap();
         let mut zones = BTreeMap::<_, Vec<_>>::new();
         for node in nodes.get_cluster_state().get_nodes().values() {
@@ -181,6 +208,11 @@ impl BackgroundLoad {
         let (node_count, zone_count, key_count, rate) =
             if is_brief_size() { (48, 6, 60_000, 4000.0) } else { (8, 4, 500, 100.0) };
         let cluster = MixedCluster::start(node_count, zone_count).await;
+        let load = Self::start(&cluster, key_count, rate).await;
+        (cluster, load)
+    }
+
+    async fn start(cluster: &MixedCluster, key_count: usize, rate: f64) -> Self {
         let options = ClientOptions { verify_signatures: false, ..Default::default() };
         let client = cluster.nodes.create_client(options);
         let keys = create_load_keys(&client, key_count).await;
@@ -188,7 +220,7 @@ impl BackgroundLoad {
         let (is_stopped, steps) = (Arc::<AtomicBool>::default(), vec![("before", Instant::now())]);
         let task = tokio::spawn(sign_until_stopped(client, keys, rate, is_stopped.clone()));
         tokio::time::sleep(Duration::from_secs(5)).await;
-        (cluster, Self { task, is_stopped, steps })
+        Self { task, is_stopped, steps }
     }
 
     fn begin_step(&mut self, name: &'static str) {
@@ -275,6 +307,70 @@ async fn cluster_signs_throughout_an_upgrade_a_rollback_and_a_finalization() {
     assert!(cluster.read_data_file(node_id, "cluster-state")[96..].starts_with(b"#next"));
 
     load.check_requests().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs a build of the previous release; run .ci/upgrade"]
+async fn previous_release_upgrades_by_zone_and_rolls_back() {
+    let old = &PathBuf::from(env::var("KEYMEND_PREVIOUS_BINARY").unwrap());
+    let new = Path::new(BINARY);
+    let cluster = MixedCluster::start_previous_release(old).await;
+    let mut load = BackgroundLoad::start(&cluster, 200, 50.0).await;
+    let (workspace, zones) = (&cluster.workspace, &cluster.zones);
+    let run_command = |binary: &Path, arguments: &str| {
+        let output = cluster.build_command(binary, arguments).output().unwrap();
+        check_output(output, 0, arguments).0.trim().to_owned()
+    };
+    // The commands of both releases use every key, and add one.
+    let use_keys = || {
+        for binary in [old, new] {
+            let key_id = run_command(binary, "key create --scheme ecdsa-secp256k1");
+            run_command(binary, "key refresh --all");
+            run_command(binary, &format!("sign {key_id} --digest {}", "5a".repeat(32)));
+        }
+    };
+    cluster.approve_change(old, 0, &build_enrollment(workspace, "former"));
+    let [cancelled_id, destroyed_id] =
+        [(); 2].map(|()| run_command(old, "key create --scheme bip340"));
+
+    load.begin_step("upgrade of half the zones");
+    let (first_zones, other_zones) = zones.split_at(zones.len() / 2);
+    cluster.restart_zones(first_zones, new).await;
+    use_keys();
+    load.begin_step("two rebuilds");
+    cluster.rebuild_node(first_zones[0][0], new).await;
+    cluster.rebuild_node(other_zones[0][0], old).await;
+    cluster.approve_change(new, 1, "cluster finalize-upgrade");
+    load.begin_step("upgrade of the others");
+    cluster.restart_zones(other_zones, new).await;
+    use_keys();
+    cluster.approve_change(new, 0, "client revoke former");
+    for key_id in [&cancelled_id, &destroyed_id] {
+        let schedule = format!("key schedule-destruction {key_id} --waiting-period 1s");
+        cluster.approve_change(new, 0, &schedule);
+    }
+    assert_eq!(cluster.list_directory_formats(), [BASE_DIRECTORY_FORMAT].into());
+
+    load.begin_step("rollback");
+    cluster.restart_zones(zones, old).await;
+    workspace.expect_error(1, "key list --namespace default --client-key former.key", "is revoked");
+    cluster.approve_change(old, 0, &format!("key enable {cancelled_id}"));
+    cluster.approve_change(old, 0, &format!("key destroy {destroyed_id}"));
+    wait_until("the shares are erased", || !run_command(old, "key list").contains(&destroyed_id));
+    use_keys();
+
+    load.begin_step("second upgrade and finalization");
+    cluster.restart_zones(zones, new).await;
+    cluster.approve_change(new, 0, "cluster finalize-upgrade");
+    assert_eq!(cluster.list_directory_formats(), [BASE_DIRECTORY_FORMAT + 1].into());
+    use_keys();
+    run_command(old, &format!("sign {cancelled_id} --digest {}", "5a".repeat(32)));
+    cluster.rebuild_node(zones[0][0], new).await;
+    load.check_requests().await;
+    cluster.stop_nodes(&cluster.nodes.get_node_ids()).await;
+    for node_id in cluster.nodes.get_node_ids() {
+        run_command(new, &format!("audit verify node-{node_id}/data/audit --node {node_id}"));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
