@@ -15,4 +15,14 @@ The summary is unchanged, so approval IDs and earlier `approval` commands stay v
 **Migration.** Format 1 stored no transaction, so its approvals get an identity from the summary. For Solana, such a rejection also denies another message with the same fee payer, blockhash and effects.
 Rejections that had expired but were not yet deleted hold again.
 
-**Test.** `tests::identity` in keymend-cosigner, and `tests/withdrawals/test_ledger_model.py`.
+**Cost**, of all changes to the ledger together. `benches/cosigning.rs` at 4,000 requests/s, 3 alternating runs of 3 rounds of 5 s, with release builds of the co-signer.
+The co-signer, 5 nodes and the load shared 4 cores of a busy machine (load average 110 on 32 cores), so the latencies are mostly noise. No request failed.
+
+| Median and range of 9 rounds | a082da2f | Now |
+|---|---|---|
+| CPU time per request | 0.196 ms (0.176 to 0.206) | 0.209 ms (0.189 to 0.224) |
+| p50 | 8.1 ms (6.9 to 10.8) | 8.6 ms (6.9 to 14.4) |
+| p99 | 38 ms (27 to 258) | 46 ms (32 to 337) |
+| Ledger per transfer | 745 bytes | 880 bytes |
+
+**Test.** `tests::identity` in keymend-cosigner, `test_psbt_whose_keys_sign_separately_has_one_amount_and_one_rejection`, and `tests/withdrawals/test_ledger_model.py`.

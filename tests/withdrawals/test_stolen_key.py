@@ -18,7 +18,7 @@ from solders.instruction import AccountMeta, Instruction
 from solders.pubkey import Pubkey
 from solders.token.associated import get_associated_token_address
 
-from keymend import InvalidInputError, RefusedError
+from keymend import ApprovalPendingError, InvalidInputError, RefusedError
 
 RECIPIENT, THIEF = chains.ETHEREUM_RECIPIENT, chains.ETHEREUM_THIEF
 ETHEREUM = {"chain": chains.ETHEREUM_CHAIN, "recipients": [RECIPIENT]}
@@ -189,6 +189,28 @@ def test_bitcoin_rules(custodian):
             psbt.inputs[0].sighash_type = sighash_type
             with pytest.raises(InvalidInputError, match=r"inputs\[0\]: sighash_type"):
                 sign_psbt(psbt)
+
+
+def test_psbt_whose_keys_sign_separately_has_one_amount_and_one_rejection(custodian):
+    keys = custodian.ecdsa_key, custodian.taproot_key
+    approval = {"threshold": 1, "above": "0.7"}
+    rule = format_rule("bitcoin", **BITCOIN, max_amount_per_day="1.5", approval=approval)
+    with custodian.start_cosigner(rule) as cosigner:
+        allowed, rejected = (
+            build_psbt(
+                [Coin(key, "m/0/0", value // 2) for key in keys],
+                [TransactionOutput(value, chains.BITCOIN_RECIPIENT)],
+            ).serialize()
+            for value in (6 * COIN // 10, 8 * COIN // 10)
+        )
+        for key in keys:
+            cosigner.client.sign_psbt(key.key_id, allowed)
+        with pytest.raises(ApprovalPendingError) as raised:
+            cosigner.client.sign_psbt([key.key_id for key in keys], rejected)
+        cosigner.run_approver("alice", "reject", raised.value.approval_id)
+        for key in keys:
+            with expect_denial("alice has rejected"):
+                cosigner.client.sign_psbt(key.key_id, rejected)
 
 
 def test_second_key_does_not_evade_the_rules_of_the_first(custodian):
