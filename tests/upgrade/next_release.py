@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 VERSION = "99.0.0"
-IS_NEW_DIRECTORY = "directory.get_format() > BASE_DIRECTORY_FORMAT"
+IS_NEW_DIRECTORY = "directory.get_format() == DIRECTORY_FORMAT_VERSION"
 
 # The file in `crates`, a pattern that occurs once, and its replacement.
 EDITS = [

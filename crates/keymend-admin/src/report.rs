@@ -14,7 +14,11 @@ use crate::{Delivery, Result};
 #[derive(Debug, Serialize)]
 pub struct ChangeReport {
     /// Identifies the change.
+    #[serde(skip)]
     pub digest: ChangeDigest,
+    /// The digest, or the full digest of a proposal.
+    #[serde(rename = "digest")]
+    printed_digest: String,
     effects: Vec<String>,
     /// T10: absent in a freeze, and in a proposal of an earlier release.
     expires_at_ms: Option<u64>,
@@ -58,6 +62,7 @@ impl ChangeReport {
         }
         Ok(Self {
             digest: signed.compute_digest(),
+            printed_digest: signed.compute_digest().to_string(),
             effects,
             expires_at_ms: signed
                 .parse_header()?
@@ -67,6 +72,12 @@ impl ChangeReport {
             new_operators: get_new_operators(&change).map(list_approvals),
             delivery: None,
         })
+    }
+
+    /// Like [`Self::new`], with the full digest by which an approver confirms the proposal `signed`.
+    pub fn from_proposal(signed: &SignedChange, state: &ClusterState) -> Result<Self> {
+        let printed_digest = const_hex::encode(signed.compute_full_digest());
+        Ok(Self { printed_digest, ..Self::new(signed, state)? })
     }
 
     /// States that the `adoption_count` changes that a rotation omits are adopted together with it.
@@ -80,7 +91,7 @@ impl ChangeReport {
 
 impl fmt::Display for ChangeReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "Change {}", self.digest)?;
+        writeln!(formatter, "Change {}", self.printed_digest)?;
         self.effects.iter().try_for_each(|effect| writeln!(formatter, "  {effect}"))?;
         if let Some(expires_at_ms) = self.expires_at_ms.filter(|_| self.delivery.is_none()) {
             writeln!(formatter, "Expires at {}", format_timestamp(expires_at_ms))?;

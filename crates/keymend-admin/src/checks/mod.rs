@@ -14,7 +14,7 @@ pub(crate) mod schedule;
 mod transfer;
 mod versions;
 
-use keymend_types::cluster::{Change, ClusterState, SignedChange};
+use keymend_types::cluster::{Change, ClusterState, Record, SignedChange};
 
 pub use self::control::find_replaced_client;
 use self::fencing::{check_concurrent_fencings, check_fencing};
@@ -125,7 +125,11 @@ pub(crate) fn plan_routed_change(
             check_records(snapshot, state, &others, overrides, now_ms)?
         }
     }
-    check_node_evidence(snapshot, &change)?;
+    // T3: the process of a lost confirmation has ended, so that has no effect.
+    let is_confirmation = |record: &Record| matches!(record, Record::ConfirmState(_));
+    if !is_lost || !change.get_records().iter().all(is_confirmation) {
+        check_node_evidence(snapshot, &change)?;
+    }
     let mut accepted_risks =
         Vec::from_iter(check_fencing(snapshot, &change, &predecessors.fencings)?);
     host_result?;

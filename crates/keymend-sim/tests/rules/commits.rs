@@ -283,6 +283,27 @@ fn reported_round_without_an_operator_signature_is_ignored() {
     assert_eq!(rounds, [1000, 1001, 1002, 7001]);
 }
 
+/// T11: a rotation without a commit does not end the index at which a stolen key has raised the round.
+#[test]
+fn round_of_a_retired_operator_is_exceeded() {
+    let (mut cluster, _) = start_nodes(5);
+    let (mut state, retired) =
+        (cluster.get_cluster_state().clone(), cluster.get_operator_keys()[0].clone());
+    assert_eq!(state.merge_changes(&[cluster.propose_rotation().change]).refused, []);
+    assert!(!state.get_operators().get_keys().contains(&retired.get_public_key()));
+    let mut committer = keymend_protocol::cluster::Committer::new(Vec::new());
+    let CommitStep::Sign { mut entry, .. } = committer.start_attempt(&state, 1000) else {
+        panic!()
+    };
+    entry.add_submission(&retired, 7000);
+    for node_id in list_ids(1..=3) {
+        let refusal = VoteRefusal::Superseded { attempt: entry.clone().into() };
+        committer.add_response(&state, node_id, VoteResponse::Refusal(refusal));
+    }
+    committer.finish_phase(&state);
+    assert!(matches!(committer.start_attempt(&state, 1000), CommitStep::Sign { round: 7001, .. }));
+}
+
 /// T11
 #[test]
 fn operator_quorum_overrides_a_lock() {

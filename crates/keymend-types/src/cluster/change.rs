@@ -295,6 +295,12 @@ impl SignedChange {
         ChangeDigest(self.hash_body())
     }
 
+    /// Returns the hash of the body, which begins with the digest. A proposer can find two bodies
+    /// with one digest in 2^64 steps, so only this confirms what an approver has read.
+    pub fn compute_full_digest(&self) -> [u8; 32] {
+        self.hash_body()
+    }
+
     pub(super) fn hash_body<const N: usize>(&self) -> [u8; N] {
         *self.body.get_hash().first_chunk().expect("N is at most 32")
     }

@@ -76,7 +76,7 @@ pub async fn publish_proposal(
     signed: &SignedChange,
 ) -> Result<()> {
     let node_count = session.publish_proposal(signed).await?;
-    context.output.print_report(&ChangeReport::new(signed, &session.get_state())?)?;
+    context.output.print_report(&ChangeReport::from_proposal(signed, &session.get_state())?)?;
     context
         .output
         .print_note(format_args!("Published on {node_count} nodes; see `keymend proposal list`."));
@@ -168,7 +168,7 @@ impl ApprovalArguments {
         }
         check_approval(&state, &signed, session.overrides, get_unix_time_ms())?;
         location.save_proposal(session, &signed).await?;
-        context.output.print_report(&ChangeReport::new(&signed, &state)?)?;
+        context.output.print_report(&ChangeReport::from_proposal(&signed, &state)?)?;
         let message = format!("{location} has no quorum yet; pass it to another operator");
         Err(Failure::Incomplete(message).into())
     }
@@ -247,6 +247,6 @@ impl ApprovalArguments {
         if self.publish {
             return publish_proposal(context, session, &signed).await;
         }
-        context.output.print_report(&ChangeReport::new(&signed, &state)?)
+        context.output.print_report(&ChangeReport::from_proposal(&signed, &state)?)
     }
 }

@@ -6,8 +6,9 @@ use std::{fmt, fs};
 use anyhow::{Context, Result, ensure};
 use keymend_admin::{Adoptions, OperatorKey, Session, check_own_version, get_new_operators};
 use keymend_api::{WriteMode, write_file};
-use keymend_types::ChangeDigest;
 use keymend_types::cluster::{ClusterState, SignedChange};
+use keymend_types::encoding::parse_hex_array;
+use keymend_types::{ChangeDigest, redact_secrets};
 use serde::Serialize;
 
 use crate::failure::Failure;
@@ -19,13 +20,17 @@ pub enum ProposalLocation {
     File(PathBuf),
     /// T16: on the nodes.
     Published(ChangeDigest),
+    /// Likewise, named by its full digest.
+    FullDigest([u8; 32]),
 }
 
 impl From<std::ffi::OsString> for ProposalLocation {
     /// A digest names a published proposal, unless a file has that name.
     fn from(text: std::ffi::OsString) -> Self {
-        match text.to_str().map(str::parse) {
-            Some(Ok(digest)) if !Path::new(&text).exists() => Self::Published(digest),
+        let digits = text.to_str().filter(|_| !Path::new(&text).exists()).unwrap_or_default();
+        match (digits.parse(), parse_hex_array(digits)) {
+            (Ok(digest), _) => Self::Published(digest),
+            (_, Ok(full_digest)) => Self::FullDigest(full_digest),
             _ => Self::File(text.into()),
         }
     }
@@ -36,6 +41,10 @@ impl fmt::Display for ProposalLocation {
         match self {
             Self::File(path) => write!(formatter, "{path:?}"),
             Self::Published(digest) => write!(formatter, "proposal {digest}"),
+            // A misplaced private key has the same form.
+            Self::FullDigest(digest) => {
+                write!(formatter, "proposal {}", redact_secrets(&const_hex::encode(digest)))
+            }
         }
     }
 }
@@ -50,6 +59,7 @@ impl ProposalLocation {
         let digest = match self {
             Self::File(path) => return read_proposal(path),
             Self::Published(digest) => digest,
+            Self::FullDigest(digest) => &ChangeDigest(std::array::from_fn(|index| digest[index])),
         };
         let signed = match session.get_state().get_changes().get(digest) {
             Some(applied) => Some(SignedChange { submission: None, ..applied.clone() }),
@@ -68,7 +78,9 @@ impl ProposalLocation {
     pub async fn save_proposal(&self, session: &Session, signed: &SignedChange) -> Result<()> {
         match self {
             Self::File(path) => write_proposal(path, signed, WriteMode::ReplacePublic),
-            Self::Published(_) => Ok(session.publish_proposal(signed).await.map(drop)?),
+            Self::Published(_) | Self::FullDigest(_) => {
+                Ok(session.publish_proposal(signed).await.map(drop)?)
+            }
         }
     }
 }

@@ -13,8 +13,8 @@ use keymend_admin::{
 };
 use keymend_api::WriteMode;
 use keymend_crypto::identity::PublicKey;
-use keymend_protocol::ChangeDigest;
 use keymend_protocol::cluster::{Change, ClusterState, Record, SignedChange};
+use keymend_protocol::encoding::parse_hex_array;
 
 use crate::approval::{
     HostArguments, ProposalLocation, add_approval, publish_proposal, read_adoptions, read_proposal,
@@ -71,9 +71,9 @@ pub struct ApproveArguments {
     /// The operator's private key
     #[arg(long, value_name = "FILE")]
     operator_key: PathBuf,
-    /// Do not ask, provided that the change has this digest, as `proposal show` prints it
-    #[arg(long)]
-    digest: Option<ChangeDigest>,
+    /// Do not ask, provided that the change has this digest, all 64 digits as `proposal show` prints it
+    #[arg(long, value_parser = parse_hex_array::<32>)]
+    digest: Option<[u8; 32]>,
     /// The key on the console of each replacement host; a published replacement needs them
     #[arg(long, value_delimiter = ',', value_parser = parse_public_key)]
     public_key: Vec<PublicKey>,
@@ -113,7 +113,9 @@ impl Command {
             Self::Show { location } => {
                 let session = context.open_session(location.is_file()).await?;
                 let signed = location.load_proposal(&session).await?;
-                context.output.print_report(&ChangeReport::new(&signed, &session.get_state())?)
+                context
+                    .output
+                    .print_report(&ChangeReport::from_proposal(&signed, &session.get_state())?)
             }
             Self::Approve(arguments) => arguments.approve_proposal(context).await,
             Self::Submit { locations, operator_key, offline, force, hosts, omissions } => {
@@ -156,7 +158,8 @@ async fn list_proposals(context: &Context) -> Result<()> {
             check_approval(&state, signed, Overrides::default(), get_unix_time_ms())
         });
         let problem = verdict.err().map(|refusal| refusal.to_string());
-        let listed = ListedProposal { report: ChangeReport::new(signed, &state)?, problem };
+        let listed =
+            ListedProposal { report: ChangeReport::from_proposal(signed, &state)?, problem };
         let problem = listed.problem.iter().map(|problem| format!("Cannot be approved: {problem}"));
         context.output.print_result(
             &listed,
@@ -181,13 +184,13 @@ impl ApproveArguments {
         let load_adoptions = |path| read_adoptions(path, &signed, &state);
         let adoptions = omissions.adoptions.as_deref().map(load_adoptions).transpose()?;
         let adoption_count = adoptions.as_ref().map_or(0, Adoptions::count_changes);
-        let report = ChangeReport::new(&signed, &state)?.add_adoptions(adoption_count);
+        let report = ChangeReport::from_proposal(&signed, &state)?.add_adoptions(adoption_count);
         match self.digest {
             Some(expected) => ensure!(
-                report.digest == expected,
+                signed.compute_full_digest() == expected,
                 Failure::Refused(format!(
-                    "{location} has the digest {}, not --digest {expected}",
-                    report.digest
+                    "{location} has the digest {}, which differs from --digest",
+                    const_hex::encode(signed.compute_full_digest())
                 ))
             ),
             None => {
@@ -205,9 +208,9 @@ impl ApproveArguments {
             write_proposal(path, &adoptions.add_approvals(&key)?, WriteMode::ReplacePublic)?;
         }
         location.save_proposal(&session, &signed).await?;
-        context
-            .output
-            .print_report(&ChangeReport::new(&signed, &state)?.add_adoptions(adoption_count))
+        context.output.print_report(
+            &ChangeReport::from_proposal(&signed, &state)?.add_adoptions(adoption_count),
+        )
     }
 
     /// T1: one stolen operator key can publish a replacement by its own host.

@@ -117,6 +117,13 @@ fn shows_an_altered_proposal_as_it_is_and_drops_its_approvals() {
         report["digest"].as_str().unwrap()
     );
     workspace.expect_error(1, &approve, "has the digest");
+    // A proposer can find two changes whose digests share their first 16 bytes.
+    let digest = workspace.run_json("proposal show a.proposal")["digest"].take();
+    let prefix = &digest.as_str().unwrap()[..32];
+    let approve =
+        format!("proposal approve a.proposal --operator-key operator-3.key --digest {prefix}");
+    workspace.expect_error(2, &approve, "64 hex digits");
+    workspace.expect_error(1, &format!("{approve}{}", "0".repeat(32)), "has the digest");
     workspace.expect_error(
         1,
         "proposal submit --operator-key operator-1.key a.proposal",

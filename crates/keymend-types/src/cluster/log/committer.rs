@@ -349,10 +349,11 @@ impl Committer {
 
     fn record_round(&mut self, state: &ClusterState, attempt: &SignedChange) {
         if attempt.parse_entry().is_ok_and(|entry| entry.index == self.index)
-            && let Ok(round) = state.get_operators().verify_submission(attempt)
-            && round <= self.unix_ms.saturating_add(MAX_ROUND_LEAD_MS)
+            // A rotation without a commit leaves the votes for its retired operators at this index.
+            && state.chain.verify_attempt(attempt).is_ok()
+            && attempt.get_round() <= self.unix_ms.saturating_add(MAX_ROUND_LEAD_MS)
         {
-            self.highest_round = self.highest_round.max(round);
+            self.highest_round = self.highest_round.max(attempt.get_round());
         }
     }
 

@@ -157,7 +157,7 @@ impl Arguments {
             self.accept_key_loss || !records.iter().any(Record::is_risk_acceptance),
             Failure::Refused(format!(
                 "the approval of {location} needs --accept-key-loss:\n{}",
-                ChangeReport::new(&signed, &session.get_state())?
+                ChangeReport::from_proposal(&signed, &session.get_state())?
             ))
         );
         self.approval.advance_proposal(context, session, location, signed).await

@@ -110,8 +110,8 @@ impl Fixture {
         Self { cluster, workspace, interception, rng: StdRng::seed_from_u64(SEED) }
     }
 
-    /// Runs `command` with a copy of the cluster file, and kills it at `cut`.
-    fn interrupt_command(&self, command: &str, cut: Cut) -> Interception {
+    /// Gives the next command a copy of the cluster file, and lets its connections fail at `cut`.
+    fn start_interception(&self, cut: Cut) {
         let file = self.workspace.read_file("cluster.json");
         self.workspace.write_file("interrupted.json", &file);
         *self.interception.lock().unwrap() = Some(Interception {
@@ -122,6 +122,11 @@ impl Fixture {
             is_cut: false,
             may_be_delivered: false,
         });
+    }
+
+    /// Runs `command` with a copy of the cluster file, and kills it at `cut`.
+    fn interrupt_command(&self, command: &str, cut: Cut) -> Interception {
+        self.start_interception(cut);
         let command = format!("{command} {INTERRUPTED} {APPROVAL}");
         let mut child = self.workspace.build_command(&command).spawn().unwrap();
         wait_until("the command is cut or ends", || {
@@ -222,4 +227,23 @@ async fn interrupted_rotation_of_a_client_survives_no_revocation() {
         (next_cut, index) = (fixture.select_next_cut(&interception), index + 1);
     }
     assert!(index > 6, "{index}");
+}
+
+/// P10: a concurrent change can override the delivered one, so its effect is unknown.
+#[tokio::test(flavor = "multi_thread")]
+async fn change_is_incomplete_if_the_nodes_are_silent_after_its_delivery() {
+    let fixture = Fixture::start_cluster().await;
+    let command = "layout set-rate 1 --timeout 3s --status-timeout 2s";
+    let uncut = fixture.interrupt_command(command, Cut::AfterMessages(usize::MAX));
+    // The cuts move back from the last message, and begin again if they have missed the window.
+    let counts = (uncut.message_count.saturating_sub(24)..uncut.message_count).rev().step_by(2);
+    let is_incomplete = |count| {
+        fixture.run_unchecked(SYNC);
+        fixture.start_interception(Cut::AfterMessages(count));
+        let output = fixture.run_unchecked(&format!("{command} {INTERRUPTED} {APPROVAL}"));
+        fixture.interception.lock().unwrap().take();
+        let message = String::from_utf8_lossy(&output.stderr);
+        message.contains("nodes answered after the delivery") && output.status.code() == Some(4)
+    };
+    assert!(counts.cycle().take(48).any(is_incomplete));
 }
