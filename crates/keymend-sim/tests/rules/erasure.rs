@@ -320,6 +320,24 @@ fn holder_erases_nothing_without_a_certificate() {
     wait_for_erasure(&mut cluster, key_id);
 }
 
+/// The holder would vote itself, so it takes a certificate of any layout. No other vote arrives.
+#[test]
+fn certificate_with_a_signer_outside_its_layout_erases_nothing() {
+    let (mut cluster, _, key_id, holders @ [victim, first, second, third, _]) = start_with_key(6);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Erasure(ErasureMessage::Votes(_)))
+    });
+    destroy_key(&mut cluster, key_id);
+    cluster.run_for(10 * SECOND);
+    for (signer, expected_count) in [(find_outsider(&cluster, &holders), 1), (third, 0)] {
+        let mut signers = [first, second, signer];
+        signers.sort();
+        let certificate = create_certificate(&cluster, key_id, signers);
+        send_certificate(&mut cluster, first, &[victim], certificate);
+        assert_eq!(list_shares(&cluster, victim, key_id).len(), expected_count);
+    }
+}
+
 /// D1: a new record would supersede a damaged one.
 #[test]
 fn node_with_damage_stores_a_certificate_only_to_erase() {
