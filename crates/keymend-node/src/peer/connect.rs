@@ -18,6 +18,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use zeroize::Zeroizing;
 
 use super::link::Link;
+use super::pending_connects::PendingConnects;
 use super::tls::{create_configs, decode_format, decode_public_key};
 use crate::listener::{HANDSHAKE_TIMEOUT, accept_connection, create_socket};
 use crate::server::{ConnectionSlots, TimeBudget};
@@ -35,6 +36,7 @@ pub(crate) struct Connector {
     server: TlsAcceptor,
     source_ip: IpAddr,
     connect_timeout: Duration,
+    pending_connects: PendingConnects,
     resolver: Resolver,
     /// S6: the CPU time of incoming handshakes, which anyone can start.
     budget: Arc<TimeBudget>,
@@ -82,6 +84,8 @@ impl Connector {
             server: Arc::new(server).into(),
             source_ip,
             connect_timeout: CONNECT_TIMEOUT,
+            // The peer closes a connection that starts no handshake within this time.
+            pending_connects: PendingConnects::new(HANDSHAKE_TIMEOUT),
             resolver: Resolver::default(),
             budget: TimeBudget::new().into(),
             peer_ips: Arc::default(),
@@ -131,7 +135,7 @@ impl Connector {
         if !self.source_ip.is_unspecified() && self.source_ip.is_ipv4() == address.is_ipv4() {
             socket.bind(SocketAddr::new(self.source_ip, 0))?;
         }
-        timeout(self.connect_timeout, socket.connect(address)).await?
+        self.pending_connects.connect_socket(socket, address, self.connect_timeout).await
     }
 
     /// Passes each incoming connection that completes its handshake to `on_connection`.
@@ -283,6 +287,33 @@ pub(super) mod tests {
         // The listener accepts in order, so it has then seen every idle connection.
         other.dial_peer(&address.to_string()).await.unwrap();
         client.start_session(&address.to_string(), peer_socket).await.unwrap();
+    }
+
+    /// A full backlog drops each SYN, so the first connect succeeds only at a retransmission.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn dial_uses_an_earlier_connect_that_has_exceeded_the_timeout() {
+        let socket = create_socket((LOOPBACK, 0).into()).unwrap();
+        socket.bind((LOOPBACK, 0).into()).unwrap();
+        let listener = socket.listen(0).unwrap().into_std().unwrap();
+        let address = listener.local_addr().unwrap();
+        let _queued_socket = TcpStream::connect(address).await.unwrap();
+        let lifetime = Duration::from_secs(30);
+        let pending_connects = PendingConnects::new(lifetime);
+        let connector = Connector { pending_connects, ..create_connector(1) };
+        for _ in 0..2 {
+            let error = connector.connect_socket(address).await.unwrap_err();
+            assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+        }
+        listener.accept().unwrap();
+        // Unlike a listener, a stream can wait for readiness without accepting.
+        let descriptor = std::os::fd::OwnedFd::from(listener.try_clone().unwrap());
+        let backlog = TcpStream::from_std(descriptor.into()).unwrap();
+        timeout(lifetime, backlog.readable()).await.expect("the first connect continues").unwrap();
+
+        // The backlog is full again.
+        let dialed = connector.connect_socket(address).await.unwrap();
+        assert_eq!(listener.accept().unwrap().1, dialed.local_addr().unwrap());
     }
 
     fn create_release(formats: RangeInclusive<u8>) -> Connector {

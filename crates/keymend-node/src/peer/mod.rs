@@ -5,6 +5,7 @@ mod framing;
 mod handshakes;
 mod link;
 mod link_set;
+mod pending_connects;
 mod tls;
 
 pub(crate) use self::handshakes::HandshakeThread;
