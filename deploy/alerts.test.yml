@@ -228,6 +228,59 @@ tests:
               runbook: docs/manual/troubleshooting.md#a-signature-is-slow-or-fails
       - { alertname: KeymendRequestsFailing, eval_time: 12m, exp_alerts: [] }
 
+  - name: a batch fails every minute, between successful requests
+    interval: 15s
+    input_series:
+      - series: 'keymend_request_duration_seconds_count{job="keymend", instance="n1", operation="sign"}'
+        values: 0+50x3 1000+50x3 2000+50x3 3000+50x3 4000+50x3 5000+50x15
+      - series: 'keymend_failed_requests_total{job="keymend", instance="n1", operation="sign"}'
+        values: 0x3 800x3 1600x3 2400x3 3200x3 4000x15
+    alert_rule_test:
+      - alertname: KeymendRequestsFailing
+        eval_time: 4m30s
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, operation: sign }
+            exp_annotations:
+              summary: "More than 25% of sign requests fail. keymend_requests_total has their codes."
+              runbook: docs/manual/troubleshooting.md#a-signature-is-slow-or-fails
+      - { alertname: KeymendRequestsFailing, eval_time: 7m, exp_alerts: [] }
+
+  - name: clients retry during an outage of seconds, with frequent scrapes
+    interval: 15s
+    input_series:
+      - series: 'keymend_request_duration_seconds_count{job="keymend", instance="n1", operation="sign"}'
+        values: 0+150x11 3800 5950+150x20
+      - series: 'keymend_failed_requests_total{job="keymend", instance="n1", operation="sign"}'
+        values: 0x11 2000 4000x20
+      - series: 'keymend_http_refused_requests_total{job="keymend", instance="n1"}'
+        values: 0x11 2000 4000x20
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertname="KeymendRequestsFailing", alertstate="firing"}[8m])', eval_time: 8m, exp_samples: [] }
+
+  - name: the HTTP layer refuses a tenth of the requests, and later most
+    interval: 1m
+    input_series:
+      - series: 'keymend_request_duration_seconds_count{job="keymend", instance="n1", operation="sign"}'
+        values: 0+900x15
+      - series: 'keymend_http_refused_requests_total{job="keymend", instance="n1"}'
+        values: 0+100x5 2500+2000x3 8500x5
+    alert_rule_test:
+      - { alertname: KeymendRequestsFailing, eval_time: 5m, exp_alerts: [] }
+      - alertname: KeymendSigningRefused
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: warning, operation: http }
+            exp_annotations:
+              summary: "More than 1% of requests exceed an HTTP limit, such as max_connections."
+      - alertname: KeymendRequestsFailing
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, operation: http }
+            exp_annotations:
+              summary: "More than 25% of requests exceed an HTTP limit, such as max_connections."
+              runbook: docs/manual/troubleshooting.md#a-signature-is-slow-or-fails
+      - { alertname: KeymendRequestsFailing, eval_time: 11m, exp_alerts: [] }
+
   - name: creations succeed after retries, and later none does
     interval: 1m
     input_series:

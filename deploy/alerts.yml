@@ -1,10 +1,18 @@
 # Prometheus alert rules. They expect one scrape job per cluster, whose name starts with "keymend".
-# Every range holds at least 3 samples at the default scrape interval of 1 minute.
+# Every range holds at least 3 samples at the default scrape interval of 1 minute, except that of 90s.
 # The annotation `runbook` is a path in the repository; prefix it with the URL of your copy.
 groups:
   - name: keymend
     interval: 15s
     rules:
+      - record: job:keymend_http_refused_requests_total:ratio3m
+        # Fewer than 20 refusals yield no sample, so that a broken connection to a quiet cluster raises no alert.
+        expr: >-
+          (sum by (job) (increase(keymend_http_refused_requests_total[3m])) >= 20)
+          / sum by (job) (
+            increase(keymend_http_refused_requests_total[3m]) or increase(keymend_request_duration_seconds_count[3m])
+          )
+
       - alert: KeymendClusterDown
         # The other critical alerts need metrics from nodes, and so resolve when none answers.
         # The last term covers a service discovery that drops stopped nodes.
@@ -138,6 +146,7 @@ groups:
         # A creation needs all 5 holders, so its attempts often fail before a retry succeeds.
         # A client's own error counts 3 times, once per holder that the SDK asks, so it needs a higher count.
         # Retries inflate the ratio after a short outage; the last term ends the alert with the outage.
+        # Its range of 90s spans the pauses between failing batches, and may be empty at long scrape intervals.
         expr: >-
           (sum by (job, operation) (rate(keymend_failed_requests_total{operation="sign"}[3m]))
           / sum by (job, operation) (rate(keymend_request_duration_seconds_count[3m])) > 0.25
@@ -145,12 +154,27 @@ groups:
           / sum by (job, operation) (rate(keymend_request_duration_seconds_count[3m])) > 0.9)
           and (sum by (job, operation) (increase(keymend_requests_total{code=~"overloaded|unavailable|key_unrecoverable"}[3m])) >= 3
           or sum by (job, operation) (increase(keymend_failed_requests_total[3m])) >= 20)
-          unless sum by (job, operation) (irate(keymend_failed_requests_total[3m]))
+          unless (sum by (job, operation) (irate(keymend_failed_requests_total[3m]))
           / sum by (job, operation) (irate(keymend_request_duration_seconds_count[3m])) <= 0.25
+          unless sum by (job, operation) (rate(keymend_failed_requests_total[90s]))
+          / sum by (job, operation) (rate(keymend_request_duration_seconds_count[90s])) > 0.25)
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: "More than 25% of {{ $labels.operation }} requests fail. keymend_requests_total has their codes."
+          runbook: docs/manual/troubleshooting.md#a-signature-is-slow-or-fails
+
+      - alert: KeymendRequestsFailing
+        # A request over an HTTP limit is refused before its operation is known, so no other counter has it.
+        # The last term ends the alert with the refusals, as in the previous rule.
+        expr: >-
+          job:keymend_http_refused_requests_total:ratio3m > 0.25
+          and (sum by (job) (irate(keymend_http_refused_requests_total[3m])) > 0
+          or sum by (job) (rate(keymend_http_refused_requests_total[90s])) > 0)
+        for: 2m
+        labels: { severity: critical, operation: http }
+        annotations:
+          summary: "More than 25% of requests exceed an HTTP limit, such as max_connections."
           runbook: docs/manual/troubleshooting.md#a-signature-is-slow-or-fails
 
       - alert: KeymendSigningSlow
@@ -174,6 +198,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "More than 1% of signing requests end as overloaded or unavailable."
+
+      - alert: KeymendSigningRefused
+        expr: job:keymend_http_refused_requests_total:ratio3m > 0.01
+        for: 2m
+        labels: { severity: warning, operation: http }
+        annotations:
+          summary: "More than 1% of requests exceed an HTTP limit, such as max_connections."
 
       - alert: KeymendAuditLogUnavailable
         expr: keymend_audit_available == 0
