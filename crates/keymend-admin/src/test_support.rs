@@ -22,6 +22,7 @@ pub(crate) fn build_cluster_status(state: &ClusterState) -> ClusterStatus {
         state: NodeState::Serving,
         is_ready: true,
         is_stopping: false,
+        is_stop_planned: false,
         is_dealing_quota_exhausted: false,
         faults: Default::default(),
         clock_offset_ms: 0,

@@ -68,6 +68,7 @@ impl NodeView<'_> {
             state: self.context.state,
             is_ready: self.health.is_ready(self.context, self.reconciler, self.signing),
             is_stopping: self.health.is_stopping,
+            is_stop_planned: false,
             is_dealing_quota_exhausted: self
                 .context
                 .exhausted_audit_accounts

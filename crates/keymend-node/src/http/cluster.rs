@@ -1,6 +1,7 @@
 //! The routes that need no client signature: the node's status and the cluster state.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -28,7 +29,11 @@ use crate::server::Caller;
     responses((status = OK, body = NodeStatus), HttpError),
 )]
 pub(super) async fn get_status(State(node): State<NodeHandle>) -> Result<Response, HttpError> {
-    let status = node.get_status().await?;
+    let mut status = node.get_status().await?;
+    // The runtime directory is in memory, so this does not block.
+    status.is_stop_planned = std::env::var_os("RUNTIME_DIRECTORY").is_some_and(|directory| {
+        Path::new(&directory).join(format!("planned-stop-{}", status.node_id)).exists()
+    });
     Ok(([(DATE, httpdate::fmt_http_date(SystemTime::now()))], Json(status)).into_response())
 }
 

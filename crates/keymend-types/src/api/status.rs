@@ -42,6 +42,9 @@ pub struct NodeStatus {
     /// Whether the node has received a stop signal. It still serves, but counts as no key's holder.
     #[serde(default)]
     pub is_stopping: bool,
+    /// Whether the node's host has marked it for a stop, so that `cluster can-stop` counts it as stopped.
+    #[serde(default)]
+    pub is_stop_planned: bool,
     /// Whether the node refuses creations and refreshes, because they have used their audit quota.
     #[serde(default)]
     pub is_dealing_quota_exhausted: bool,

@@ -66,6 +66,14 @@ async fn reports_redundancy_and_which_nodes_can_stop() {
     workspace.run_with_code(1, "cluster can-stop 1,2,3,4,5");
     workspace.expect_error(2, "cluster can-stop 9", "node_id 9 is not in the cluster");
 
+    // The log directory is the runtime directory of these nodes.
+    let marker_path = workspace.get_path("logs/planned-stop-3");
+    fs::write(&marker_path, "").unwrap();
+    workspace.expect_error(1, "cluster can-stop 1,2", "nodes 1, 2, 3 cannot be stopped safely");
+    workspace.run_command("cluster can-stop 1,3");
+    fs::remove_file(marker_path).unwrap();
+    workspace.run_command("cluster can-stop 1,2");
+
     cluster.pause_node(NodeId(5)).unwrap();
     wait_for_counts([0, 0, 0, 0, 20, 0]);
     workspace.run_with_code(1, "cluster can-stop 1,2");

@@ -11,6 +11,9 @@ use crate::failure::Failure;
 use crate::output::format_list;
 
 /// Asks every node, `node_ids` included, for the keys at risk.
+///
+/// Nodes with a planned stop count as stopped. Of two callers that each mark their nodes first, at
+/// least one therefore counts the other's.
 pub async fn check_nodes(
     context: &Context,
     mut node_ids: Vec<NodeId>,
@@ -26,9 +29,17 @@ pub async fn check_nodes(
         let mut members = get_live_nodes(&state).filter(|node| node.zone == zone).peekable();
         ensure!(members.peek().is_some(), "--zone {zone:?} has no nodes");
         node_ids.extend(members.map(|node| node.node_id));
-        node_ids.sort_unstable();
-        node_ids.dedup();
     }
+    for (node_id, status) in &cluster_status.statuses {
+        if status.is_stop_planned && !node_ids.contains(node_id) {
+            context.output.print_note(format_args!(
+                "Node {node_id} has a planned stop, so it counts as stopped."
+            ));
+            node_ids.push(*node_id);
+        }
+    }
+    node_ids.sort_unstable();
+    node_ids.dedup();
     let at_risk = match assess_signing_risk(&client, &cluster_status, &node_ids).await? {
         Risk::Keys(key_ids) => key_ids,
         Risk::Unknown(reason) => bail!(Failure::Unavailable(reason)),

@@ -18,6 +18,13 @@
   ansible.builtin.fail: { msg: "The volume has a node's data, so restore /etc/keymend/sealing-key.cred from the escrow." }
   when: "'is_initialized' in keymend_state.stdout and 'has_credential' not in keymend_state.stdout"
 
+- name: Require a unique name for the escrow of a new sealing key
+  ansible.builtin.fail:
+    msg: >-
+      keymend_escrow_command must store the key under $KEYMEND_ESCROW_NAME. With a fixed name, it would
+      overwrite the sealing key of the node's earlier disk and backups.
+  when: "'has_credential' not in keymend_state.stdout and 'KEYMEND_ESCROW_NAME' not in keymend_escrow_command"
+
 - name: Create the user
   ansible.builtin.user: { name: keymend, system: true, create_home: false, shell: /usr/sbin/nologin }
 
@@ -31,7 +38,9 @@
       set -euo pipefail
       umask 077
       key=$(od -An -tx1 -N32 /dev/urandom | tr -dc 0-9a-f)
-      printf %s "$key" | sh -ec {{ keymend_escrow_command | quote }} > /dev/null
+      KEYMEND_ESCROW_NAME=$(uname -n)-$(date -u +%Y%m%dT%H%M%SZ)-$(od -An -tx1 -N4 /dev/urandom | tr -dc 0-9a-f)
+      export KEYMEND_ESCROW_NAME
+      printf %s "$key" | bash -o pipefail -ec {{ keymend_escrow_command | quote }} > /dev/null
       printf %s "$key" | systemd-creds encrypt --name=sealing-key - sealing-key.new
       sync sealing-key.new
       mv sealing-key.new sealing-key.cred

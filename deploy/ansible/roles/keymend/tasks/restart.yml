@@ -1,6 +1,7 @@
-# Restarts those nodes of the present batch that run other files than the installed ones.
+# Restarts those nodes of the present batch that may run other files than the installed ones, and
+# waits for the cluster.
 - name: Compare the installed files with those of the last start
-  ansible.builtin.command: sha256sum --check --status /etc/keymend/started.sha256
+  ansible.builtin.shell: "{{ keymend_stat_command }} | cmp --silent - /etc/keymend/started.stat"
   register: keymend_comparison
   changed_when: false
   failed_when: false
@@ -10,6 +11,18 @@
   when: keymend_comparison.rc != 0
   block:
     - ansible.builtin.import_tasks: wait.yml
+      when: not (keymend_is_repair | default(false))
+
+    # The marker precedes the check, so of two playbooks at least one counts the other's nodes.
+    - name: Mark the node for a stop
+      ansible.builtin.file:
+        path: "{{ keymend_stop_marker }}"
+        state: touch
+        follow: false
+        mode: "0644"
+        access_time: preserve
+        modification_time: preserve
+      register: keymend_marking
 
     - name: Check that every key keeps 3 holders
       ansible.builtin.command:
@@ -22,8 +35,21 @@
           - --client-key={{ keymend_client_key }}
       delegate_to: localhost
       become: false
+      register: keymend_verdict
       changed_when: false
+      failed_when: false
+
+    - name: Remove the marker of a refused stop
+      ansible.builtin.file: { path: "{{ keymend_stop_marker }}", state: absent }
+      when: keymend_verdict.rc != 0 and keymend_marking is changed
+
+    - name: Report a refused stop
+      ansible.builtin.fail: { msg: "{{ keymend_verdict.stderr or keymend_verdict.msg }}" }
+      when: keymend_verdict.rc != 0
 
     - ansible.builtin.import_tasks: start.yml
 
-    - ansible.builtin.import_tasks: wait.yml
+- ansible.builtin.import_tasks: wait.yml
+
+- name: Remove the marker of a finished restart
+  ansible.builtin.file: { path: "{{ keymend_stop_marker }}", state: absent }

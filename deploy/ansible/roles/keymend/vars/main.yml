@@ -1,0 +1,5 @@
+# Unlike a checksum, the output also changes if a file is replaced and then restored. systemd can have
+# started the node in between.
+keymend_stat_command: stat --format '%n %i %s %.9Y' /usr/local/bin/keymend /etc/keymend/node.toml /etc/systemd/system/keymend.service
+# While this file exists, `cluster can-stop` counts the node as stopped.
+keymend_stop_marker: /run/keymend/planned-stop-{{ keymend_node_id | int }}

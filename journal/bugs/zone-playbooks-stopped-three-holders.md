@@ -1,0 +1,14 @@
+# The playbooks of three zones stopped 3 holders at once
+
+**Found by** a model tester. All three waited for one paused node, continued together, passed `can-stop`, and stopped their node. The key did not sign.
+
+**Cause.** Nothing excluded another playbook between the check and the restart. The control machines share only the cluster.
+
+**Fix.** The playbook creates `planned-stop-NODE_ID` in the node's runtime directory, and the status reports it as `is_stop_planned`. `can-stop` counts such nodes as stopped.
+Each playbook marks before it reads, and unmarks only after a refusal or once the cluster is healthy. So the last one to mark finds each other's node marked, silent, or healthy again. No timeout is involved.
+
+**Rejected.** Time slots per zone depend on how long `can-stop` takes. An announcement route would let any client with `inspect` block maintenance, and needs an expiry.
+
+**Cost.** Simultaneous playbooks can all be refused. The marker of an interrupted playbook counts until that playbook is repeated. Earlier releases report no marker, so an upgrade from them is not protected.
+
+Tests: `operations::reports_redundancy_and_which_nodes_can_stop` and `tests/ansible/run`.
