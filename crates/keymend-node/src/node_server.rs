@@ -103,7 +103,7 @@ impl NodeServer {
                 .map_err(|cause| NodeError::System { operation: "start a thread", cause })?,
             audit: AuditWriter::start_thread(
                 config,
-                cluster.get_cluster_id(),
+                &cluster,
                 key.clone(),
                 events.clone(),
                 Arc::clone(&metrics),

@@ -22,6 +22,9 @@ use super::{find_checkpoint_signer, list_all_records};
 use crate::text::format_list;
 use crate::{Error as AdminError, Outcome};
 
+/// The events of one attempt are closer than this: clocks differ by up to 10 s, and it ends within 5 s.
+const PERIOD_MARGIN_MS: u64 = 15_000;
+
 /// Which requests [`query_logs`] returns. `None` and an empty set select all.
 pub struct QueryOptions {
     /// The keys.
@@ -70,7 +73,9 @@ pub fn query_logs(
         state,
         payload: options.payload.as_ref().map(|payload| (payload, LoggedPayload::new(payload))),
         started_at_ms: get_unix_time_ms(),
-        rows: Mutex::default(),
+        rows: Mutex::new(RowSet::new(
+            options.since_ms.unwrap_or(0)..options.until_ms.unwrap_or(u64::MAX),
+        )),
         excluded_items: Mutex::default(),
         coverage: Mutex::default(),
         problems: Mutex::default(),
@@ -249,11 +254,14 @@ impl Query<'_> {
         self.problems.lock().insert(problem);
     }
 
+    /// The rows apply the exact period, because they need all events of a request at its boundary.
     fn is_selected(&self, event: &SignedEvent) -> bool {
         let QueryOptions { request_id, since_ms, until_ms, .. } = self.options;
+        let start_ms = since_ms.unwrap_or(0).saturating_sub(PERIOD_MARGIN_MS);
+        let end_ms = until_ms.unwrap_or(u64::MAX).saturating_add(PERIOD_MARGIN_MS);
         (self.options.key_ids.is_empty() || self.options.key_ids.contains(&event.key_id))
             && request_id.is_none_or(|request_id| request_id == event.request_id)
-            && (since_ms.unwrap_or(0)..until_ms.unwrap_or(u64::MAX)).contains(&event.time_ms)
+            && (start_ms..end_ms).contains(&event.time_ms)
     }
 
     fn has_selected_client(&self, event: &SignedEvent) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 
 use crate::text::format_timestamp;
 use keymend_api::format_derivation_path;
@@ -16,6 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use super::list_all_records;
 use crate::text::format_variant;
+
+/// An event that is further from the time of its request belongs to a retry.
+const MAX_ATTEMPT_MS: u64 = 2000;
 
 /// One signer's `signed` or `authorized` event, of any release.
 #[derive(Deserialize, Serialize)]
@@ -133,6 +137,8 @@ struct RequestEvents {
     variants: Vec<(SignedEvent, Verification)>,
     /// The time of the first event by the index of its log, so that each log has one vote.
     times_ms: BTreeMap<usize, u64>,
+    /// The earliest and the latest time of an event in the selected period.
+    selected_times_ms: Option<[u64; 2]>,
     /// The union over all events, because a corrupt node can omit a co-signature. Each has the nodes
     /// whose checkpoints cover an event that lists it.
     cosigners: BTreeMap<PublicKey, BTreeSet<NodeId>>,
@@ -141,10 +147,32 @@ struct RequestEvents {
     release: Release,
 }
 
-#[derive(Default)]
-pub struct RowSet(BTreeMap<RowKey, RequestEvents>);
+impl RequestEvents {
+    /// Returns the time of the row, unless the request is outside `period_ms`.
+    fn find_time(&self, period_ms: &Range<u64>) -> Option<u64> {
+        let mut times_ms = Vec::from_iter(self.times_ms.values().copied());
+        times_ms.sort_unstable();
+        let median_ms = times_ms[times_ms.len() / 2];
+        let is_retry = |time_ms: &u64| time_ms.abs_diff(median_ms) > MAX_ATTEMPT_MS;
+        match period_ms.contains(&median_ms) {
+            true => Some(median_ms),
+            false => self.selected_times_ms?.into_iter().find(is_retry),
+        }
+    }
+}
+
+pub struct RowSet {
+    requests: BTreeMap<RowKey, RequestEvents>,
+    period_ms: Range<u64>,
+    /// The requests with an event in `period_ms`.
+    selected_count: usize,
+}
 
 impl RowSet {
+    pub fn new(period_ms: Range<u64>) -> Self {
+        Self { requests: BTreeMap::new(), period_ms, selected_count: 0 }
+    }
+
     pub fn add_event(
         &mut self,
         log_index: usize,
@@ -152,7 +180,13 @@ impl RowSet {
         verification: Verification,
     ) -> UnsignedEvent {
         let key = (event.client, event.request_id, event.key_id, event.item_hash);
-        let events = self.0.entry(key).or_default();
+        let events = self.requests.entry(key).or_default();
+        if self.period_ms.contains(&event.time_ms) {
+            self.selected_count += usize::from(events.selected_times_ms.is_none());
+            let [first_ms, last_ms] = events.selected_times_ms.unwrap_or([event.time_ms; 2]);
+            events.selected_times_ms =
+                Some([first_ms.min(event.time_ms), last_ms.max(event.time_ms)]);
+        }
         let is_released = event.is_released;
         if is_released {
             events.release = Release::Logged;
@@ -185,7 +219,7 @@ impl RowSet {
         signed_events: impl Iterator<Item = UnsignedEvent>,
     ) {
         for UnsignedEvent(key, cosigners, is_released) in signed_events {
-            let events = self.0.entry(key).or_default();
+            let events = self.requests.entry(key).or_default();
             let node_ids =
                 if is_released { &mut events.logged_by } else { &mut events.authorized_by };
             node_ids.insert(node_id);
@@ -196,16 +230,14 @@ impl RowSet {
     }
 
     pub fn count_rows(&self) -> usize {
-        self.0.len()
+        self.selected_count
     }
 
-    /// Returns the rows in the order of their median times.
+    /// Returns the rows of the period, in the order of their median times.
     pub fn into_rows(self, state: &ClusterState) -> Vec<Row> {
         let (mut rows, policy_cosigners) = (Vec::new(), list_policy_cosigners(state));
-        for events in self.0.into_values() {
-            let mut times_ms = Vec::from_iter(events.times_ms.into_values());
-            times_ms.sort_unstable();
-            let time_ms = times_ms[times_ms.len() / 2];
+        for events in self.requests.into_values() {
+            let Some(time_ms) = events.find_time(&self.period_ms) else { continue };
             // Anyone can co-sign with a key of their own, and a corrupt node can log that.
             let cosigners = events.cosigners.iter().filter(|(key, witnesses)| {
                 policy_cosigners.contains(key) || witnesses.len() >= THRESHOLD

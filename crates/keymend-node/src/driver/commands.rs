@@ -29,6 +29,7 @@ impl Driver {
     pub(super) fn publish_clients(&mut self) {
         let state = self.node.get_cluster_state();
         if self.published_digest.replace(state.get_digest()) != Some(state.get_digest()) {
+            self.services.audit.update_approval(state);
             self.services.verifier.send_replace(self.node.create_client_verifier().into());
         }
     }

@@ -197,6 +197,26 @@ pub fn list_log_files(directory: &Path) -> Result<Vec<AuditFile>, StoreError> {
     Ok(scan_directory(directory)?.0)
 }
 
+/// Like [`list_log_files`], but without a gap although a node may be rotating and compressing files.
+pub(super) fn list_running_log(directory: &Path) -> Result<Vec<AuditFile>, StoreError> {
+    merge_listings(|| list_log_files(directory))
+}
+
+/// A listing can miss a file that is created or compressed meanwhile. Those up to the newest of the
+/// first listing exist before the second, and each is compressed during at most one listing.
+pub(super) fn merge_listings(
+    mut list_files: impl FnMut() -> Result<Vec<AuditFile>, StoreError>,
+) -> Result<Vec<AuditFile>, StoreError> {
+    let Some(newest_file) = list_files()?.pop() else { return Ok(Vec::new()) };
+    let mut files = [list_files()?, list_files()?].concat();
+    files.sort_by_key(|file| file.first_sequence);
+    files.dedup_by_key(|file| file.first_sequence);
+    let file_count =
+        files.partition_point(|file| file.first_sequence <= newest_file.first_sequence);
+    files.truncate(file_count.max(1));
+    Ok(files)
+}
+
 /// Returns the files in `directory` that start like a file of a log, but that no reader opens because
 /// of their suffix, such as `.jsonl.zst.~1~`. It omits a node's own temporary and set-aside files,
 /// checksums and detached signatures.

@@ -28,7 +28,10 @@ pub struct AuditLog {
     directory: PathBuf,
     options: AuditOptions,
     signer: CheckpointSigner,
+    /// See [`Self::set_signing`].
+    is_signing: bool,
     pub(super) current_file: OpenFile,
+    is_resumed: bool,
     /// The closed files that await a sync, oldest first.
     unsynced_files: Vec<OpenFile>,
     /// How many of them the running sync covers, together with their successors.
@@ -93,6 +96,7 @@ impl AuditLog {
         let (mut files, unfinished_files) = scan_directory(&directory)?;
         // D1: zeros can be misread lines.
         unfinished_files.iter().try_for_each(|file| file.set_aside(get_time_ms()))?;
+        let is_resumed = !files.is_empty();
         let current_file = match files.pop() {
             Some(newest_file) => OpenFile::resume(&directory, newest_file)?,
             None => OpenFile::create(&directory, ChainHead::default())?,
@@ -112,7 +116,9 @@ impl AuditLog {
             directory,
             options,
             signer,
+            is_signing: true,
             current_file,
+            is_resumed,
             unsynced_files: Vec::new(),
             syncing_file_count: 0,
             excess_files: Vec::new(),
@@ -187,12 +193,18 @@ impl AuditLog {
     /// Signs all earlier lines, without a sync. Does nothing if no line is unsigned.
     pub fn append_checkpoint(&mut self) -> Result<(), StoreError> {
         self.restore_changed_file()?;
-        if self.has_unsigned_lines {
+        if self.has_unsigned_lines && self.is_signing {
             let checkpoint = self.sign_checkpoint();
             self.current_file.append_lines(CHECKPOINT_KIND, [&*checkpoint.encode_body()])?;
             (self.has_unsigned_lines, self.last_checkpoint) = (false, Some(checkpoint));
         }
         Ok(())
+    }
+
+    /// Suspends or resumes the checkpoints. One by a key that never becomes trusted breaks the log.
+    /// Returns whether they have resumed.
+    pub fn set_signing(&mut self, is_signing: bool) -> bool {
+        !std::mem::replace(&mut self.is_signing, is_signing) && is_signing
     }
 
     /// Returns the latest checkpoint of [`Self::append_checkpoint`], durable or not.
@@ -238,6 +250,11 @@ impl AuditLog {
         self.unsynced_files.drain(..if has_succeeded { self.syncing_file_count } else { 0 });
         let files = self.unsynced_files.iter_mut().chain([&mut self.current_file]);
         files.for_each(|file| file.finish_sync(has_succeeded));
+    }
+
+    /// Returns whether an earlier process has written to this log.
+    pub fn is_resumed(&self) -> bool {
+        self.is_resumed
     }
 
     /// Returns whether a rotation needs a further sync to finish.
@@ -331,9 +348,11 @@ impl AuditLog {
         self.excess_files = excess_files;
         // The new file verifies by itself, once its predecessors are archived. Signatures wait for
         // each write, so this checkpoint shares that of the first events.
-        let body = self.sign_checkpoint().encode_body();
-        let OpenFile { head, content, .. } = &mut self.current_file;
-        head.append_line(CHECKPOINT_KIND, &body, &mut content.tail);
+        if self.is_signing {
+            let body = self.sign_checkpoint().encode_body();
+            let OpenFile { head, content, .. } = &mut self.current_file;
+            head.append_line(CHECKPOINT_KIND, &body, &mut content.tail);
+        }
         Ok(())
     }
 }

@@ -618,3 +618,33 @@ fn log_continues_on_another_device_only_if_that_has_a_copy() {
     log.append_events(&["{}"]).unwrap();
     assert_eq!(verify_directory(&new_volume).unwrap().event_count, 3);
 }
+
+#[test]
+fn file_that_one_listing_misses_causes_no_gap() {
+    for sequences in
+        [[&[0, 9][..], &[0, 9, 20], &[0, 5, 9, 20]], [&[0, 5, 9], &[0, 5, 9], &[0, 9, 20]]]
+    {
+        let create_file = |sequence: &u64| AuditFile::new(Path::new(""), *sequence);
+        let mut listings =
+            sequences.into_iter().map(|listing| listing.iter().map(create_file).collect());
+        let files = files::merge_listings(|| Ok(listings.next().unwrap())).unwrap();
+        assert_eq!(Vec::from_iter(files.iter().map(|file| file.first_sequence)), [0, 5, 9]);
+    }
+}
+
+#[test]
+fn reading_continues_after_an_untrusted_checkpoint() {
+    let (directory, ..) = create_signed_log();
+    open_log(&directory, u64::MAX).append_events(&["{1}"]).unwrap();
+    let mut last_event = String::new();
+    read_log(
+        directory.path(),
+        |_, _, _| None::<()>,
+        |entry| {
+            if let LogEntry::Event(text) = entry {
+                last_event = text.into();
+            }
+        },
+    );
+    assert_eq!(last_event, "{1}");
+}

@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::files::FormComparison;
+use super::files::{FormComparison, list_running_log};
 use super::line::{
     CHECKPOINT_KIND, ChainHead, CheckpointBody, EVENT_KIND, Line, RESTART_KIND, RestartBody,
     START_KIND, StartBody, trim_line,
 };
-use super::{AuditFile, list_log_files, read_ring_events};
+use super::{AuditFile, read_ring_events};
 use crate::error::IoContext;
 use crate::{FORMAT_VERSION, StoreError};
 
@@ -99,7 +99,7 @@ pub fn verify_log(
     directory: impl AsRef<Path>,
     mut verify_signature: impl FnMut(&[u8; 32], &[u8], &[u8; 64]) -> bool,
 ) -> Result<VerifyReport, VerifyError> {
-    let mut files = list_log_files(directory.as_ref())?;
+    let mut files = list_running_log(directory.as_ref())?;
     loop {
         let Some(first_sequence) = files.first().map(|file| file.first_sequence) else {
             return Err(VerifyError::NoLogFiles(directory.as_ref().to_owned()));
@@ -121,7 +121,7 @@ pub fn verify_log(
         if let Err(VerifyError::Store(StoreError::Io { cause, .. })) = &result
             && cause.kind() == ErrorKind::NotFound
         {
-            files = list_log_files(directory.as_ref())?;
+            files = list_running_log(directory.as_ref())?;
             if files.first().is_some_and(|file| file.first_sequence > first_sequence) {
                 continue;
             }
@@ -163,7 +163,7 @@ pub fn read_log<S>(
         Ok(events) => events.iter().for_each(|text| on_entry(LogEntry::UnchainedEvent(text))),
         Err(error) => on_entry(LogEntry::Error(error.into())),
     }
-    let files = match list_log_files(directory) {
+    let files = match list_running_log(directory) {
         Ok(files) => files,
         Err(error) => return on_entry(LogEntry::Error(error.into())),
     };
@@ -246,7 +246,9 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
             follows_damage = result.is_err();
             if let Err(reason) = result {
                 let is_damage = match reason {
-                    BreakReason::MalformedLine | BreakReason::MissingStart => true,
+                    BreakReason::MalformedLine
+                    | BreakReason::MissingStart
+                    | BreakReason::InvalidSignature(_) => true,
                     BreakReason::HashMismatch | BreakReason::SequenceMismatch { .. } => {
                         !is_first_line
                     }

@@ -115,6 +115,47 @@ async fn query_shows_no_release_for_a_request_that_was_only_authorized() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn request_at_a_boundary_is_in_one_period_with_all_its_events() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.run_command(&format!("sign {key_id} --message c0ffee"));
+    let row = wait_for_checkpoints(&workspace, 1).remove(0);
+    cluster.kill_all_nodes();
+    let text = fs::read_to_string(find_log_file(&workspace, &row["logged_by"][0])).unwrap();
+    let line = text.lines().find(|line| line.contains(r#""event":"signed""#)).unwrap();
+    let write_event = |name: &str, time_ms: u64, has_request: bool| {
+        let mut line = line.parse::<Value>().unwrap();
+        line["event"].as_object_mut().unwrap().retain(|name, _| has_request || name != "request");
+        write_edited_event(
+            &workspace.get_path(name),
+            &line.to_string(),
+            "/time_ms",
+            time_ms.into(),
+        );
+    };
+    // The boundary is at 100 s. Only the event of an exempt holder follows it.
+    for (name, time_ms) in [("copies/1", 99_990), ("copies/2", 99_995), ("copies/3", 100_005)] {
+        write_event(name, time_ms, time_ms < 100_000);
+    }
+    let list_verifications = |filter: &str| {
+        let rows = run_for_rows(
+            &workspace,
+            0,
+            &format!("audit query --logs copies {filter} 1970-01-01T00:01:40Z"),
+        );
+        Vec::from_iter(rows.iter().map(|row| row["verification"].clone()))
+    };
+    assert_eq!(list_verifications("--until"), ["verified"]);
+    assert!(
+        list_verifications("--since").is_empty()
+            && list_verifications("--message 00 --since").is_empty()
+    );
+    write_event("copies/3", 105_000, false);
+    assert_eq!(list_verifications("--since"), ["verified"], "a retry is in the period");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn query_rejects_forged_events_and_reports_a_modified_log() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;

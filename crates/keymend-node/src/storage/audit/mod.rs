@@ -28,9 +28,10 @@ use std::time::{Duration, Instant};
 
 use keymend_crypto::identity::SigningKey;
 use keymend_crypto::identity::{PublicKey, Signature};
+use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::{
     AUDIT_STALL_TIMEOUT, AUDIT_WAIT_TIMEOUT, AuditAccount, AuditCheckpoint, AuditEvent,
-    AuditProgress, ClusterId,
+    AuditProgress,
 };
 use keymend_store::StoreError;
 use keymend_store::audit::{
@@ -87,6 +88,7 @@ pub(crate) struct AuditWriter {
     /// The last warning about an overdue write, and about an overdue sync.
     bypass_warned_at: [Option<Instant>; 2],
     stall_policy: StallPolicy,
+    public_key: PublicKey,
     sender: Sender<Input>,
     _thread: JoinGuard,
     spill_queue: SpillQueue,
@@ -103,6 +105,8 @@ struct Health {
     durable_release_count: AtomicU64,
     /// The last successful measurement.
     free_bytes: AtomicU64,
+    /// Whether the cluster state lacks this incarnation, so that no reader would trust its checkpoints.
+    is_unapproved: AtomicBool,
     /// Whether the log has been opened.
     is_open: AtomicBool,
     /// Whether the last write failed.
@@ -119,6 +123,14 @@ struct Health {
     /// Whether `audit.archive_command` is set, succeeds and keeps up with the log.
     is_archiving: AtomicBool,
     usage: Mutex<AccountUsage>,
+}
+
+impl Health {
+    fn update_approval(&self, cluster: &ClusterState, public_key: PublicKey) {
+        let mut incarnations = cluster.get_incarnations().values();
+        let is_approved = incarnations.any(|incarnation| incarnation.public_key == public_key);
+        self.is_unapproved.store(!is_approved, Relaxed);
+    }
 }
 
 /// Reports the events that the process loses when it exits.
@@ -205,26 +217,23 @@ impl AuditWriter {
     /// Starts the thread, which opens the log and signs its checkpoints with `key`.
     pub fn start_thread(
         config: &Config,
-        cluster_id: ClusterId,
+        cluster: &ClusterState,
         key: SigningKey,
         events: EventSender,
         metrics: Arc<Metrics>,
     ) -> Result<Self, NodeError> {
-        let health = Arc::<Health>::default();
+        let (health, public_key) = (Arc::<Health>::default(), key.get_public_key());
+        health.update_approval(cluster, public_key);
         metrics.audit_remaining_days.set(MAX_REMAINING_DAYS.into());
-        let _archiver = Archiver::start_thread(
-            config,
-            key.get_public_key(),
-            Arc::clone(&health),
-            Arc::clone(&metrics),
-        )?;
+        let _archiver =
+            Archiver::start_thread(config, public_key, Arc::clone(&health), Arc::clone(&metrics))?;
         let (sender, receiver) = mpsc::channel();
         let (batch_sender, batches) = mpsc::channel();
         let ring_io = RingIo::new(config.audit.use_io_uring.unwrap_or(true), events.clone())?;
         let sync_sender = start_sync_thread(Arc::clone(&health), events.clone(), sender.clone())?;
         let location = SpillLocation::new(
             get_runtime_directory(),
-            cluster_id,
+            cluster.get_cluster_id(),
             config.node_id,
             &config.get_audit_directory(),
         );
@@ -253,6 +262,7 @@ impl AuditWriter {
             is_stalled: false,
             bypass_warned_at: [None; 2],
             stall_policy: config.audit.on_stall.unwrap_or_default(),
+            public_key,
             spill_queue: SpillQueue::new(location, Arc::clone(&health.batch_counts)),
             sender,
             _thread,
@@ -334,6 +344,11 @@ impl AuditWriter {
         let durable_count = self.ring.poll_durable_number().max(logged_count);
         let written_count = self.health.0.written_release_count.load(Relaxed).max(durable_count);
         AuditProgress { written_count, durable_count }
+    }
+
+    /// Lets the thread sign checkpoints once `cluster` has this incarnation.
+    pub fn update_approval(&self, cluster: &ClusterState) {
+        self.health.0.update_approval(cluster, self.public_key);
     }
 
     /// Makes the thread write and sync within a second, so that an idle log finds a faulty volume.
@@ -578,8 +593,10 @@ impl AuditThread {
             false => compute_remaining_days(usable_bytes, bytes_per_day),
         };
         self.health.free_bytes.store(free_bytes, Relaxed);
-        self.metrics.audit_remaining_days.set(remaining_days.into());
         self.update_exhausted_accounts(if frees_space { u64::MAX } else { usable_bytes });
+        // Refused requests add no growth, and a restart forgets the earlier one.
+        let remaining_days = if self.exhausted_accounts.is_empty() { remaining_days } else { 0 };
+        self.metrics.audit_remaining_days.set(remaining_days.into());
     }
 
     fn update_exhausted_accounts(&mut self, usable_bytes: u64) {
@@ -619,9 +636,12 @@ impl AuditThread {
                 let log = AuditLog::open(&self.directory, self.options, signer)?;
                 AccountUsage::load_counts(&self.health.usage, &self.directory);
                 self.health.log_bytes.store(measure_log_bytes(&self.directory), Relaxed);
+                // No peer has learned the last checkpoint of the previous process.
+                self.has_unsigned_release |= log.is_resumed();
                 self.log.insert(log)
             }
         };
+        let has_resumed_signing = log.set_signing(!self.health.is_unapproved.load(Relaxed));
         // The archive thread frees space also when the next write fails.
         self.health.open_sequence.store(log.get_open_sequence(), Relaxed);
         self.has_unsigned_release |= self.ring.replay_events(log)?;
@@ -683,12 +703,15 @@ impl AuditThread {
             self.needs_sync = true;
         }
         if needs_checkpoint
+            || has_resumed_signing
             || self.unsigned_byte_count >= CHECKPOINT_BYTES
             || self.last_checkpoint.elapsed() >= CHECKPOINT_INTERVAL
         {
             log.append_checkpoint()?;
-            if std::mem::take(&mut self.has_unsigned_release) {
-                self.unsynced_checkpoint = log.get_last_checkpoint();
+            if let Some(checkpoint) = log.get_last_checkpoint()
+                && std::mem::take(&mut self.has_unsigned_release)
+            {
+                self.unsynced_checkpoint = Some(checkpoint);
             }
             (self.unsigned_byte_count, self.last_checkpoint) = (0, Instant::now());
             self.needs_sync = true;

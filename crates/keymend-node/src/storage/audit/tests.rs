@@ -29,6 +29,7 @@ fn quota_applies_only_while_no_archive_command_keeps_up() {
         thread.health.is_archiving.store(is_archiving, Relaxed);
         thread.update_capacity(false);
         assert_eq!(thread.exhausted_accounts.is_empty(), is_archiving);
+        assert_eq!(thread.metrics.audit_remaining_days.get() > 0, is_archiving);
     }
 }
 
@@ -102,4 +103,13 @@ fn replayed_spill_file_stays_until_a_sync_succeeds() {
         thread.finish_sync(has_succeeded);
     }
     assert!(!path.exists());
+}
+
+#[test]
+fn first_checkpoint_of_a_resumed_log_is_announced() {
+    let directory = tempfile::tempdir().unwrap();
+    for expected in [false, true] {
+        let thread = open_audit_thread(directory.path(), 1 << 20);
+        assert_eq!(thread.unsynced_checkpoint.is_some(), expected);
+    }
 }

@@ -113,6 +113,10 @@ pub fn check_host(context: &Context, config: &Config) -> Result<()> {
     }
     checklist.add_check("fsync latency", check_fsync_latency(&config.data_directory));
     checklist.add_check("audit volume", check_audit_volume(config));
+    if config.audit.directory.is_some() {
+        checklist
+            .add_check("audit fsync latency", check_fsync_latency(&config.find_audit_volume()));
+    }
     checklist.add_check("resource limits", check_limits());
     checklist.add_check("swap", Ok(describe_swap_protection()));
     checklist.finish(context.output)
