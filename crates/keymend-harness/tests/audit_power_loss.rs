@@ -33,10 +33,7 @@ fn parse_lines(bytes: &[u8]) -> impl Iterator<Item = Value> {
 
 fn check_logs_after_power_loss(audit_settings: &str, sync_delay_ms: u32, rate: u32) {
     let directory = tempfile::tempdir().unwrap();
-    // The default signs ahead of a volume that stalls for 100 ms (P4), and a test cannot prevent such a
-    // stall of its host. Until that timeout, both policies wait in the same way.
-    let settings =
-        format!("node_settings = {{ audit = {{ {audit_settings} on_stall = 'refuse' }} }}");
+    let settings = format!("node_settings = {{ audit = {{ {audit_settings} }} }}");
     let scenario = format!("cluster = {{ node_count = 5, zone_count = 3, {settings} }}{SCENARIO}");
     let scenario =
         scenario.replace("DELAY", &sync_delay_ms.to_string()).replace("RATE", &rate.to_string());
@@ -95,5 +92,5 @@ fn received_signature_stays_in_three_logs_with_several_writes_in_flight() {
 
 #[test]
 fn received_signature_stays_in_three_logs_with_a_thread_and_rotations() {
-    check_logs_after_power_loss("use_io_uring = false, max_file_size = 60000,", 10, 100);
+    check_logs_after_power_loss("use_io_uring = false, max_file_size = 60000", 10, 100);
 }

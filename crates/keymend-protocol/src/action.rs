@@ -92,11 +92,11 @@ pub enum Action {
     /// Append to the audit log. If [`AuditEvent::is_awaited`] holds, write and sync the event at
     /// once, and report both to [`crate::Node::handle_audit_durable`].
     Audit(AuditEvent),
-    /// D3: the next outputs go ahead of their audit events, which are overdue. Unless `is_written`,
-    /// first copy all unwritten events to where they survive a kill (T4).
+    /// D3: the next outputs go ahead of this node's audit log, which is late. First copy all unsynced
+    /// events to where they survive a kill (T4).
     BypassAuditLog {
-        /// Whether only the sync of those events is outstanding.
-        is_written: bool,
+        /// How many of their events are durable in fewer than 3 logs of other holders.
+        unreplicated_count: u64,
     },
     /// Write a line about a slow or failed request to the operational log.
     LogRequest {

@@ -34,6 +34,8 @@ pub struct AuditCheckpoint {
 #[derive(Default)]
 pub(crate) struct AuditWitness {
     peers: BTreeMap<NodeId, PeerCheckpoints>,
+    /// This node's latest checkpoint, and the peers to which it has yet to be sent.
+    unannounced: Option<(AuditCheckpoint, Vec<NodeId>)>,
 }
 
 #[derive(Default)]
@@ -43,16 +45,29 @@ struct PeerCheckpoints {
     next_log_at: Instant,
 }
 
-/// Sends this node's `checkpoint` to the responsive cell peers.
-pub(crate) fn announce_checkpoint(context: &mut Context, checkpoint: &AuditCheckpoint) {
-    for peer in context.links.get_cell_peers().clone() {
-        if context.is_responsive(peer) {
-            context.send_message(peer, Message::AuditCheckpoint(checkpoint.clone().into()));
-        }
-    }
-}
-
 impl AuditWitness {
+    /// Sends this node's `checkpoint` to the cell peers. One that is not responsive gets it later.
+    pub(crate) fn announce_checkpoint(
+        &mut self,
+        context: &mut Context,
+        checkpoint: &AuditCheckpoint,
+    ) {
+        self.unannounced =
+            Some((checkpoint.clone(), context.links.get_cell_peers().iter().copied().collect()));
+        self.send_checkpoint(context);
+    }
+
+    fn send_checkpoint(&mut self, context: &mut Context) {
+        let Some((checkpoint, peers)) = &mut self.unannounced else { return };
+        peers.retain(|peer| {
+            let is_responsive = context.is_responsive(*peer);
+            if is_responsive {
+                context.send_message(*peer, Message::AuditCheckpoint(checkpoint.clone().into()));
+            }
+            !is_responsive
+        });
+    }
+
     /// Keeps the latest checkpoint of `sender` for [`Self::log_checkpoints`].
     pub(crate) fn receive_checkpoint(
         &mut self,
@@ -79,8 +94,9 @@ impl AuditWitness {
         }
     }
 
-    /// Logs the checkpoints that are due at `now`, or all for `None`.
+    /// Logs the checkpoints that are due at `now`, or all for `None`. Also sends the delayed own one.
     pub(crate) fn log_checkpoints(&mut self, context: &mut Context, now: Option<Instant>) {
+        self.send_checkpoint(context);
         for (&node_id, peer) in &mut self.peers {
             if now.is_none_or(|now| now >= peer.next_log_at) {
                 peer.log_checkpoint(context, node_id);

@@ -7,6 +7,7 @@
 mod action;
 pub mod api;
 mod audit_budget;
+mod audit_copies;
 mod audit_witness;
 mod authorize;
 mod backlog;

@@ -11,7 +11,7 @@ use crate::api::{
     AttemptHint, Call, KeyPresence, KeyReport, NodeFault, NodeState, NodeStatus, Request,
     RequestError, Response,
 };
-use crate::audit_witness::{self, AuditWitness};
+use crate::audit_witness::AuditWitness;
 use crate::catalog::{self, Catalog};
 use crate::cluster::{
     CheckedRequest, ClusterState, MergeOutcome, SignedChange, VoteRefusal, VoteResponse,
@@ -147,7 +147,7 @@ impl Node {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self) {
         let now = self.context.get_now();
-        self.context.releases.release_outputs(now);
+        self.context.release_outputs();
         while let Some(timer) = self.context.timers.pop_due_timer(now) {
             let Self { context, reconciler, .. } = self;
             match timer {
@@ -401,13 +401,13 @@ impl Node {
         self.health.set_audit_stalled(&mut self.context, &self.reconciler, is_stalled);
     }
 
-    /// T4: ends the wait of each output whose audit events are durable by `progress`, or overdue.
+    /// T4: ends the wait of each output whose audit events are durable by `progress`, or covered elsewhere.
     pub fn handle_audit_durable(&mut self, progress: AuditProgress) {
         let now = self.context.get_now();
         if let Some(delay) = self.context.releases.record_progress(progress, now) {
             self.record_audit_delay(delay);
         }
-        self.context.releases.release_outputs(now);
+        self.context.release_outputs();
     }
 
     /// S5: notes that the audit event of a release became durable after `delay`.
@@ -447,7 +447,7 @@ impl Node {
 
     /// T4: tells the cell peers of a durable `checkpoint` that covers new releases.
     pub fn announce_audit_checkpoint(&mut self, checkpoint: &crate::AuditCheckpoint) {
-        audit_witness::announce_checkpoint(&mut self.context, checkpoint);
+        self.audit_witness.announce_checkpoint(&mut self.context, checkpoint);
     }
 
     /// Logs the delayed events that are due at `now`. Before it exits, a driver passes `None` for all.
@@ -773,6 +773,11 @@ impl Node {
     /// Returns when [`Self::handle_timeout`] is due.
     pub fn get_next_timeout(&self) -> Option<Instant> {
         self.context.timers.get_next_timeout().into_iter().chain(self.get_release_deadline()).min()
+    }
+
+    /// D3: returns the age of the oldest event that an output can wait for, unless all are durable.
+    pub fn get_audit_event_age(&self) -> Duration {
+        self.context.releases.get_event_age(self.context.get_now())
     }
 
     /// Returns when the first output that waits for the audit log is due. A driver that stops calls

@@ -8,23 +8,27 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{ErrorCode, RequestError, Response};
 use crate::audit_budget::Cause;
+use crate::audit_copies::AuditCopies;
 use crate::message::Message;
 use crate::route::{Answer, RouteMessage};
 use crate::sign::AttemptId;
 use crate::transfer::TransferOutput;
-use crate::{Action, Instant};
+use crate::{Action, Context, Instant};
 
-/// D3: once an event has been pending this long, nothing waits for it. A signature can wait in two
-/// attempts, and must still take less than 300 ms.
+/// D3: once an event has been pending this long, the key's other holders log it too. A signature can
+/// wait in two attempts, and must still take less than 300 ms.
 pub const AUDIT_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 /// D3: once an event or an operation has been pending this long, the audit log is stalled.
 pub const AUDIT_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// An overdue output is reconsidered at least this often.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a node does while its audit volume is stalled.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StallPolicy {
-    /// It signs ahead of the log. A power loss during the stall loses those events.
+    /// It signs once the working logs of the key's other holders, up to 3, have the event. If there is
+    /// none, a power loss during the stall loses that event.
     #[default]
     #[serde(alias = "SIGN")]
     Sign,
@@ -62,6 +66,9 @@ pub(crate) struct ReleaseQueue {
     outputs: VecDeque<(u64, Action)>,
     /// This many of the first `outputs` have stopped waiting.
     due_count: usize,
+    /// When to reconsider an overdue output that still waits.
+    poll_at: Instant,
+    pub(crate) copies: AuditCopies,
 }
 
 impl ReleaseQueue {
@@ -81,6 +88,11 @@ impl ReleaseQueue {
         let next_number = self.recorded_count + 1;
         let number = *self.authorizations.entry(cause).or_insert(next_number);
         (number, number == next_number)
+    }
+
+    /// Returns the number of the event of `cause`, if it has one.
+    pub(crate) fn find_authorization(&self, cause: &Cause) -> Option<u64> {
+        self.authorizations.get(cause).copied()
     }
 
     /// Frees the causes that no valid message can repeat at `unix_ms`.
@@ -111,28 +123,16 @@ impl ReleaseQueue {
 
     /// Returns the event that `action` needs, if that outputs a signature, a part or a dealing.
     fn take_event_number(&mut self, action: &Action) -> Option<u64> {
-        let response = match action {
-            Action::Respond { result: Ok(response), .. } => response,
-            Action::Send { frame, .. } => match &frame.message {
-                Message::Sign(message) => {
-                    // A part that was delayed elsewhere waits for all events.
-                    let number = self.part_numbers.remove(&message.find_released_attempt()?);
-                    return Some(number.unwrap_or(self.recorded_count));
-                }
-                Message::Route(RouteMessage::Answer {
-                    answer: Answer::Served(Ok(response)),
-                    ..
-                }) => response,
-                _ => return None,
-            },
-            _ => return None,
-        };
-        match response {
+        if let Action::Send { frame, .. } = action
+            && let Message::Sign(message) = &frame.message
+        {
+            // A part that was delayed elsewhere waits for all events.
+            let number = self.part_numbers.remove(&message.find_released_attempt()?);
+            return Some(number.unwrap_or(self.recorded_count));
+        }
+        match find_response(action)? {
             Response::Signature(_) => Some(self.signature_number),
-            Response::Transfer(output) if matches!(**output, TransferOutput::Dealing(_)) => {
-                Some(self.recorded_count)
-            }
-            _ => None,
+            response => is_dealing(response).then_some(self.recorded_count),
         }
     }
 
@@ -140,6 +140,7 @@ impl ReleaseQueue {
         let waiting = self.outputs.range(self.due_count..);
         let later_count = waiting.rev().take_while(|(other, _)| *other > number).count();
         self.outputs.insert(self.outputs.len() - later_count, (number, output));
+        self.poll_at = Instant::default();
     }
 
     /// Returns the next output that has stopped waiting.
@@ -165,28 +166,39 @@ impl ReleaseQueue {
         max_delay.filter(|delay| !delay.is_zero())
     }
 
-    /// Ends the wait of each output whose events are durable, or overdue at `now`.
-    pub(crate) fn release_outputs(&mut self, now: Instant) {
-        let mut announced_stage = None;
-        while let Some(&(event_count, _)) = self.outputs.get(self.due_count) {
-            match (self.get_deadline(), self.policy) {
-                (None, _) => {}
-                (Some(deadline), _) if now < deadline => return,
-                (Some(_), StallPolicy::Sign) => {
-                    let is_written = event_count <= self.progress.written_count;
-                    if announced_stage.replace(is_written) != Some(is_written) {
-                        self.outputs
-                            .insert(self.due_count, (0, Action::BypassAuditLog { is_written }));
-                        self.due_count += 1;
-                    }
+    /// Ends the wait of each output whose events are durable, or overdue at `now` and within `bypass`.
+    fn release_outputs(&mut self, now: Instant, bypass: Bypass) {
+        let mut is_announced = false;
+        self.poll_at = Instant::default();
+        while let Some((number, output)) = self.outputs.get(self.due_count) {
+            let may_bypass = *number < bypass.end_number
+                && (bypass.is_stalled || !find_response(output).is_some_and(is_dealing));
+            match self.get_overdue_time() {
+                None => {}
+                Some(time) if now < time => return,
+                Some(_) if may_bypass && is_announced => {}
+                Some(_) if may_bypass => {
+                    is_announced = true;
+                    let unreplicated_count = std::mem::take(&mut self.copies.unreplicated_count);
+                    let action = Action::BypassAuditLog { unreplicated_count };
+                    self.outputs.insert(self.due_count, (0, action));
+                    self.due_count += 1;
                 }
-                (Some(_), StallPolicy::Refuse) => {
+                Some(_) if bypass.is_expected || self.get_event_age(now) < AUDIT_STALL_TIMEOUT => {
+                    return self.poll_at = now + POLL_INTERVAL;
+                }
+                Some(_) => {
                     let Action::Respond { result, .. } = &mut self.outputs[self.due_count].1 else {
                         // The coordinator or the entry node has given this node up by now.
                         self.outputs.remove(self.due_count);
                         continue;
                     };
-                    let message = "the audit log is stalled, and audit.on_stall is \"refuse\"";
+                    let message = match self.policy {
+                        StallPolicy::Sign => "the audit log cannot be written",
+                        StallPolicy::Refuse => {
+                            "the audit log is stalled, and audit.on_stall is \"refuse\""
+                        }
+                    };
                     *result = Err(RequestError::new(ErrorCode::Unavailable, message));
                 }
             }
@@ -194,8 +206,18 @@ impl ReleaseQueue {
         }
     }
 
-    /// Returns when the first waiting output is due, unless its events are durable.
+    /// Returns the age of the oldest event that is not durable.
+    pub(crate) fn get_event_age(&self, now: Instant) -> Duration {
+        self.batches.front().map_or(Duration::ZERO, |(_, time)| now - *time)
+    }
+
+    /// Returns when to reconsider the first waiting output, unless its events are durable.
     pub(crate) fn get_deadline(&self) -> Option<Instant> {
+        Some(self.get_overdue_time()?.max(self.poll_at))
+    }
+
+    /// Returns from when on the first waiting output is overdue, unless its events are durable.
+    fn get_overdue_time(&self) -> Option<Instant> {
         let AuditProgress { written_count, durable_count } = self.progress;
         let event_count =
             self.outputs.get(self.due_count).filter(|output| output.0 > durable_count)?.0;
@@ -214,6 +236,54 @@ impl ReleaseQueue {
     }
 }
 
+/// Which overdue outputs may go ahead of this node's log. By default, none ever does.
+#[derive(Clone, Copy, Default)]
+struct Bypass {
+    /// The first event that the logs of the other holders do not cover.
+    end_number: u64,
+    /// Whether the log is stalled. An exported dealing, which no other holder logs, needs that.
+    is_stalled: bool,
+    /// Whether the other outputs can follow later.
+    is_expected: bool,
+}
+
+impl Context {
+    /// T4: ends the wait of each output whose events are durable here, or overdue and covered elsewhere.
+    pub(crate) fn release_outputs(&mut self) {
+        let now = self.get_now();
+        self.finish_audit_copies(self.releases.progress.durable_count);
+        self.releases.release_outputs(
+            now,
+            Bypass { is_expected: self.releases.policy == StallPolicy::Sign, ..Bypass::default() },
+        );
+        if self.releases.get_overdue_time().is_some_and(|time| now >= time) {
+            let bypass = Bypass {
+                end_number: self.advance_audit_copies().unwrap_or(u64::MAX),
+                is_stalled: self.is_audit_log_stalled(),
+                is_expected: self.is_audit_available,
+            };
+            self.releases.release_outputs(now, bypass);
+        }
+    }
+}
+
+fn find_response(action: &Action) -> Option<&Response> {
+    match action {
+        Action::Respond { result, .. } => result.as_ref().ok(),
+        Action::Send { frame, .. } => match &frame.message {
+            Message::Route(RouteMessage::Answer { answer: Answer::Served(result), .. }) => {
+                result.as_ref().ok()
+            }
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+fn is_dealing(response: &Response) -> bool {
+    matches!(response, Response::Transfer(output) if matches!(**output, TransferOutput::Dealing(_)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -221,6 +291,7 @@ mod tests {
 
     /// Records one event for each count up to `recorded_count`, each followed by the response with
     /// that handle. Reports `[written_count, durable_count]`, and describes the delay and the outputs.
+    /// The other holders' logs cover every event.
     fn advance_queue(
         queue: &mut ReleaseQueue,
         time_ms: u64,
@@ -234,10 +305,10 @@ mod tests {
             queue.push_output(count, Action::Respond { handle: RequestHandle(count), result });
         }
         let delay = queue.record_progress(AuditProgress { written_count, durable_count }, now);
-        queue.release_outputs(now);
+        let end_number = if queue.policy == StallPolicy::Sign { u64::MAX } else { 0 };
+        queue.release_outputs(now, Bypass { end_number, ..Bypass::default() });
         let outputs = std::iter::from_fn(|| queue.pop_output()).map(|output| match output {
-            Action::BypassAuditLog { is_written: true } => "unsynced".to_owned(),
-            Action::BypassAuditLog { is_written: false } => "unwritten".to_owned(),
+            Action::BypassAuditLog { .. } => "spill".to_owned(),
             Action::Respond { result: Err(error), .. } if error.code == ErrorCode::Unavailable => {
                 "refused".to_owned()
             }
@@ -267,8 +338,8 @@ mod tests {
             (0, 1, 0, ""),
             (50, 2, 1, "1"),
             (149, 3, 1, ""),
-            (150, 3, 1, "unwritten 2 3"),
-            (151, 4, 1, "unwritten 4"),
+            (150, 3, 1, "spill 2 3"),
+            (151, 4, 1, "spill 4"),
             (152, 5, 4, ""),
             (153, 5, 5, "5"),
         ] {
@@ -282,10 +353,10 @@ mod tests {
         let mut queue = ReleaseQueue::default();
         for (time_ms, recorded, written, expected) in [
             (0, 1, 1, ""),
-            (100, 2, 1, "unsynced 1"),
+            (100, 2, 1, "spill 1"),
             (199, 3, 1, ""),
-            (199, 3, 2, "unsynced 2"),
-            (299, 3, 2, "unwritten 3"),
+            (199, 3, 2, "spill 2"),
+            (299, 3, 2, "spill 3"),
         ] {
             let (_, outputs) = advance_queue(&mut queue, time_ms, recorded, [written, 0]);
             assert_eq!(outputs, expected, "at {time_ms} ms");

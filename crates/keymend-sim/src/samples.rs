@@ -174,6 +174,7 @@ fn derive_rare_messages(message: &Message) -> Vec<Message> {
                     numbers: 1..=2,
                 }),
                 SignMessage::Probe { sent_us: 1 },
+                SignMessage::AuditCopyAck { number: 1, item_hash: [2; 32], is_stored: true },
                 SignMessage::ProbeAck { sent_us: 1, job_delay_us: 2, is_recovered: true },
                 SignMessage::Setup {
                     generation: 1,

@@ -54,6 +54,8 @@ use crate::storage::{AuditWriter, CatalogThread, MarkerFiles, StoreWriter, Write
 const MAX_EVENTS_PER_TURN: usize = 512;
 /// The timeout of a loop that has no timer.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
+/// A stopping node drops the outputs whose audit events are not durable after this time.
+const MAX_RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 /// The state of the event loop.
 pub(crate) struct Driver {
@@ -151,11 +153,13 @@ impl Driver {
         self.finish_writes();
         self.node.flush_audit_summaries(None);
         self.execute_actions();
-        loop {
+        let stopped_at = Instant::now();
+        while stopped_at.elapsed() < MAX_RELEASE_DELAY {
             let now = self.update_time();
             self.execute_releases(now);
             let Some(deadline) = self.node.get_release_deadline() else { break };
-            let deadline = self.services.clock.convert_instant(deadline);
+            let deadline =
+                self.services.clock.convert_instant(deadline).min(stopped_at + MAX_RELEASE_DELAY);
             drop(tokio::time::timeout_at(deadline.into(), receiver.recv()).await);
         }
         drop((receiver, self.requests, self.pending_merges, self.pending_votes));
@@ -167,7 +171,8 @@ impl Driver {
     fn run_turn(&mut self, events: &mut Vec<Event>) -> (Instant, Instant) {
         let start = self.update_time();
         self.pacer.record_turn(start);
-        let is_audit_stalled = self.services.audit.update_stall(start);
+        let is_audit_stalled =
+            self.services.audit.update_stall(start, self.node.get_audit_event_age());
         let is_audit_available = self.services.audit.is_available();
         self.node.set_audit_available(is_audit_available);
         self.node.set_audit_stalled(is_audit_stalled);
@@ -308,7 +313,10 @@ impl Driver {
             Action::AccessCatalog(job) => self.services.catalog.submit_job(job),
             Action::Respond { handle, result } => self.requests.add_result(handle, result),
             Action::Audit(event) => self.record_event(event),
-            Action::BypassAuditLog { is_written } => self.services.audit.bypass_log(is_written),
+            Action::BypassAuditLog { unreplicated_count } => {
+                self.services.metrics.audit_unreplicated_events.inc_by(unreplicated_count);
+                self.services.audit.bypass_log(unreplicated_count);
+            }
             Action::PersistKey { write_id, key_id, entry } => {
                 self.writes.push((write_id, Write::Key(key_id, entry)));
             }

@@ -51,6 +51,10 @@ pub enum SignMessage {
     Setup { generation: u64, is_urgent: bool, step: Box<SetupStep> },
     /// A message about the pool of VOLEs between the two nodes.
     Vole(VoleMessage),
+    /// T4: asks a holder to log `request`, because the sender's event `number` is overdue. From format 8.
+    AuditCopy { number: u64, request: Arc<Request> },
+    /// Answers [`Self::AuditCopy`] once the request is durable, or if it will not be.
+    AuditCopyAck { number: u64, item_hash: [u8; 32], is_stored: bool },
 }
 
 impl SignMessage {

@@ -1,5 +1,6 @@
 //! The checks that a signer makes before it contributes to a signature, in any scheme (T4, T5).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
@@ -9,14 +10,17 @@ use super::interface::SignerSet;
 use super::scheme::Method;
 use super::{AttemptId, Proposal, Refusal, SignMessage};
 use crate::api::{
-    ErrorCode, Operation, Payload, Request, RequestError, RequestEvidence, SignArguments,
+    ErrorCode, NodeFault, Operation, Payload, Request, RequestError, RequestEvidence, SignArguments,
 };
 use crate::audit_budget::Cause;
 use crate::authorize::SignatureCheck;
 use crate::cluster::Permission;
 use crate::event::Event;
 use crate::key::{HeldVersion, KeyDescriptor, KeyRecord};
-use crate::{AuditEvent, Context, NodeId};
+use crate::{AuditEvent, Context, KeyId, NodeId};
+
+/// S6: a peer causes one failed verification of an audit copy in this time.
+const INVALID_COPY_PENALTY: Duration = Duration::from_millis(50);
 
 /// Returns the arguments of a signing request.
 pub(super) fn get_arguments(request: &Request) -> Result<&SignArguments, RequestError> {
@@ -147,7 +151,7 @@ impl Context {
     /// Records the `signed` event of the signature that this node is about to return.
     pub(super) fn record_release(
         &mut self,
-        request: &Request,
+        request: &Arc<Request>,
         record: &KeyRecord,
         signed: AuditEvent,
     ) -> Result<(), RequestError> {
@@ -161,7 +165,7 @@ impl Context {
     pub(super) fn record_part(
         &mut self,
         attempt_id: Option<AttemptId>,
-        request: &Request,
+        request: &Arc<Request>,
         record: &KeyRecord,
         signed: AuditEvent,
     ) -> Result<(), RequestError> {
@@ -172,6 +176,9 @@ impl Context {
         }
         let number = self.number_authorization(request, &signed);
         self.releases.require_event(attempt_id, number.unwrap_or(0));
+        if let Some(number) = number {
+            self.releases.copies.add_event(number, request, record.holders);
+        }
         let cause = match &signed {
             AuditEvent::Signed { item_hash, request: evidence, .. } => {
                 Some(Cause::from_request(request, item_hash, evidence.is_some()))
@@ -184,24 +191,72 @@ impl Context {
 
     /// Logs the request of the `signed` event once per item, and returns the number of that event.
     fn number_authorization(&mut self, request: &Request, signed: &AuditEvent) -> Option<u64> {
-        let &AuditEvent::Signed {
-            client,
-            request_id,
-            key_id,
-            item_hash,
-            request: Some(ref evidence),
-            ..
-        } = signed
-        else {
+        let AuditEvent::Signed { key_id, item_hash, request: Some(evidence), .. } = signed else {
             return None;
         };
+        Some(self.log_authorization(request, *key_id, *item_hash, evidence))
+    }
+
+    fn log_authorization(
+        &mut self,
+        request: &Request,
+        key_id: KeyId,
+        item_hash: [u8; 32],
+        evidence: &RequestEvidence,
+    ) -> u64 {
         let cause = Cause::from_request(request, &item_hash, true);
         let (number, is_new) = self.releases.number_authorization(cause);
         if is_new {
-            let request = evidence.clone();
+            let (client, request_id) = (request.authorization.client, request.item.request_id);
+            let request = Box::new(evidence.clone());
             let event = AuditEvent::Authorized { client, request_id, key_id, item_hash, request };
             self.record_caused_event(event, None);
         }
-        Some(number)
+        number
+    }
+
+    /// Handles [`SignMessage::AuditCopy`].
+    pub(super) fn accept_audit_copy(&mut self, sender: NodeId, number: u64, request: &Request) {
+        let ignored_until = self.releases.copies.ignored_until.get(&sender);
+        if ignored_until.is_some_and(|time| self.get_now() < *time) {
+            return;
+        }
+        self.releases.copies.received_at = Some(self.get_now());
+        let item_hash = request.item.compute_hash();
+        let own_number = self
+            .releases
+            .find_authorization(&Cause::from_request(request, &item_hash, true))
+            .or_else(|| self.log_audit_copy(sender, request, item_hash));
+        let answer =
+            SignMessage::AuditCopyAck { number, item_hash, is_stored: own_number.is_some() };
+        self.releases.copies.defer_answer(own_number.unwrap_or(0), sender, answer);
+        self.release_outputs();
+    }
+
+    /// Logs `request` if this node would sign it and its log works, and returns the event's number.
+    fn log_audit_copy(
+        &mut self,
+        sender: NodeId,
+        request: &Request,
+        item_hash: [u8; 32],
+    ) -> Option<u64> {
+        if self.condition.faults.contains(&NodeFault::AuditStalled) {
+            return None;
+        }
+        let key_id = get_arguments(request).ok()?.key_id;
+        let namespace =
+            self.keys.get_entry(&key_id)?.get_committed().next()?.record.descriptor.namespace;
+        let check = self.authorize_request(request, Some(namespace)).ok()?;
+        if check.verify_request(request).is_err() {
+            let deadline = self.get_now() + INVALID_COPY_PENALTY;
+            self.releases.copies.ignored_until.insert(sender, deadline);
+            return None;
+        }
+        Some(self.log_authorization(
+            request,
+            key_id,
+            item_hash,
+            &RequestEvidence::from_request(request)?,
+        ))
     }
 }

@@ -9,12 +9,12 @@ use crate::cluster::ReleaseEvent;
 use crate::{Cluster, RareState};
 
 /// The stall after which `docs/internals/guarantees.md` lets a signer go ahead of its log.
-const MIN_STALL: Duration = Duration::from_millis(100);
+const MIN_STALL: Duration = Duration::from_secs(3);
 
 impl Checker {
     /// Each signer of some attempt of `request_id` has recorded its release, and 3 of them have the
-    /// request in a durable event. With [`StallPolicy::Sign`], one whose volume stalled needs only an
-    /// event that survives a kill.
+    /// request in a durable event. With [`StallPolicy::Sign`], one needs only an event that survives a
+    /// kill, if 3 other logs have a durable one or its volume has stalled.
     pub(super) fn check_signature_logged(
         &mut self,
         cluster: &Cluster,
@@ -38,7 +38,10 @@ impl Checker {
             return Ok(());
         }
         self.coverage.mark(RareState::SignedAheadOfAuditLog);
-        let is_excused = |event: &ReleaseEvent| event.max_stall >= MIN_STALL && event.survives_kill;
+        let is_replicated = cluster.list_durable_logs(request_id).len() >= 3;
+        let is_excused = |event: &ReleaseEvent| {
+            (is_replicated || event.max_stall >= MIN_STALL) && event.survives_kill
+        };
         require!(
             cluster.get_stall_policy() == StallPolicy::Sign
                 && has_attempt(&|event| event.is_durable || is_excused(event)),

@@ -1,5 +1,6 @@
 //! The audit volumes. As in the driver, a write and a sync run side by side, each for all that waits.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keymend_protocol::{
@@ -71,6 +72,14 @@ impl Cluster {
         &self.release_events
     }
 
+    /// Returns the nodes whose logs have `request_id` in a durable event.
+    pub fn list_durable_logs(&self, request_id: RequestId) -> BTreeSet<NodeId> {
+        let events = self.release_events.iter();
+        let events =
+            events.filter(|event| event.request_id == Some(request_id) && event.is_durable);
+        events.map(|event| event.node_id).collect()
+    }
+
     /// Returns the node and the signers of each `signed` event of `request_id`.
     pub(crate) fn get_signed_parts(&self, request_id: RequestId) -> &[(NodeId, Vec<NodeId>)] {
         self.signed_parts.get(&request_id).map_or(&[], Vec::as_slice)
@@ -113,7 +122,7 @@ impl Cluster {
         }
     }
 
-    /// Copies the unwritten events to where they survive a kill.
+    /// Copies the unsynced events to where they survive a kill.
     pub(super) fn spill_audit_events(&mut self, queue: &AuditQueue) {
         for index in queue.list_unsynced_indexes() {
             self.release_events[*index].survives_kill = true;

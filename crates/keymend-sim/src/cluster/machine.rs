@@ -262,10 +262,7 @@ impl Cluster {
                     self.record_reply(handle, result);
                     self.record_observation(machine_id, Observation::Responded(handle));
                 }
-                Action::BypassAuditLog { is_written: true } => {}
-                Action::BypassAuditLog { is_written: false } => {
-                    self.spill_audit_events(&process.audit)
-                }
+                Action::BypassAuditLog { .. } => self.spill_audit_events(&process.audit),
                 Action::Audit(event) => {
                     self.queue_audit_event(&mut process, &event);
                     self.record_observation(machine_id, Observation::Audited(event.clone()));

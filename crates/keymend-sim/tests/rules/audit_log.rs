@@ -243,6 +243,18 @@ fn peer_logs_the_last_checkpoint_before_a_restart() {
     }
 }
 
+/// T4: a start announces its first checkpoint before it has links.
+#[test]
+fn peer_logs_a_checkpoint_that_preceded_its_link() {
+    let mut cluster = Cluster::with_node_count(5);
+    cluster.crash_node(NodeId(2));
+    cluster.run_for(SECOND);
+    announce_checkpoint(&mut cluster, 10);
+    cluster.restart_node(NodeId(2));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_logged_sequences(&cluster, NodeId(2)), [10]);
+}
+
 #[test]
 fn peer_logs_the_latest_checkpoint_at_most_once_a_minute() {
     let mut cluster = Cluster::with_node_count(5);

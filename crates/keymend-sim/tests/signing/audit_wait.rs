@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
-use keymend_protocol::api::{ErrorCode, NodeFault};
+use keymend_protocol::api::{ErrorCode, NodeFault, Operation};
 use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::{NodeId, StallPolicy};
-use keymend_sim::{AuditTiming, Cluster, ClusterOptions};
+use keymend_sim::{AuditTiming, Cluster, ClusterOptions, create_sign_arguments};
 
 fn start_with_key(scheme: Scheme, stall_policy: StallPolicy) -> (Cluster, CertifiedRecord) {
     let mut cluster = Cluster::start(ClusterOptions { stall_policy, ..Default::default() });
@@ -64,25 +64,98 @@ fn five_holders_wait_for_the_three_fastest_volumes() {
     }
 }
 
-/// P4
+/// Signs through node 1, and returns the latency and the nodes whose logs then have the request.
+fn sign_and_list_logs(cluster: &mut Cluster, key: &CertifiedRecord) -> Option<(u128, Vec<u32>)> {
+    let request = cluster.create_request(Operation::Sign(create_sign_arguments(key, [1; 32])));
+    let request_id = request.item.request_id;
+    let handle = cluster.send_request(NodeId(1), request);
+    let reply = cluster.wait_for_reply(handle);
+    let node_ids = cluster.list_durable_logs(request_id).into_iter().map(|node_id| node_id.0);
+    reply.result.ok().map(|_| (reply.latency.as_millis(), node_ids.collect()))
+}
+
+/// A lack of CPU looks the same.
 #[test]
-fn stalled_volumes_delay_only_the_first_signature_and_are_announced() {
+fn signature_does_not_precede_late_logs() {
     for scheme in Scheme::ALL {
-        for times_ms in [[60_000, 0], [0, 60_000]] {
+        let (mut cluster, key) = start_with_key(scheme, StallPolicy::Sign);
+        slow_volumes(&mut cluster, &[1, 2, 3, 4, 5], [0, 500]);
+        let (latency_ms, node_ids) = sign_and_list_logs(&mut cluster, &key).unwrap();
+        assert!(
+            latency_ms >= 500 && node_ids.len() >= 3,
+            "{scheme}: {latency_ms} ms, {node_ids:?}"
+        );
+    }
+}
+
+#[test]
+fn two_stalled_volumes_make_no_signature_late() {
+    for scheme in Scheme::ALL {
+        for (stalled_nodes, expected) in [([1, 2], [3, 4, 5]), ([2, 3], [1, 4, 5])] {
             let (mut cluster, key) = start_with_key(scheme, StallPolicy::Sign);
-            slow_volumes(&mut cluster, &[1, 2, 3, 4, 5], times_ms);
-            let latency_ms = measure_signing(&mut cluster, &key).unwrap();
-            assert!((100..300).contains(&latency_ms), "{scheme}, {times_ms:?}: {latency_ms} ms");
-            // Each holder has now had an event for 100 ms, or gets one.
-            for node_id in cluster.list_nodes() {
-                cluster.sign_with_key(node_id, &key).unwrap();
+            slow_volumes(&mut cluster, &stalled_nodes, [60_000, 0]);
+            for _ in 0..5 {
+                let (latency_ms, node_ids) = sign_and_list_logs(&mut cluster, &key).unwrap();
+                assert!(
+                    latency_ms < 300 && node_ids == expected,
+                    "{scheme}: {latency_ms} ms, {node_ids:?}"
+                );
             }
-            assert!(measure_signing(&mut cluster, &key).unwrap() < 5);
-            cluster.run_for(Duration::from_secs(5));
-            let mut faults = cluster.get_node(NodeId(1)).get_status().faults.into_iter();
-            assert!(faults.any(|fault| fault == NodeFault::AuditStalled));
         }
     }
+}
+
+/// P4
+#[test]
+fn every_working_log_stores_the_event_and_stalled_ones_delay_signing_only_until_their_fault() {
+    for scheme in Scheme::ALL {
+        for (stalled_count, times_ms) in
+            [(3, [0, 60_000]), (4, [60_000, 0]), (5, [60_000, 0]), (5, [0, 60_000])]
+        {
+            let (mut cluster, key) = start_with_key(scheme, StallPolicy::Sign);
+            let (stalled_nodes, working_nodes) = [1, 2, 3, 4, 5].split_at(stalled_count);
+            slow_volumes(&mut cluster, stalled_nodes, times_ms);
+            slow_volumes(&mut cluster, working_nodes, [0, 20]);
+            let (latency_ms, node_ids) = sign_and_list_logs(&mut cluster, &key).unwrap();
+            assert!(
+                (3000..3500).contains(&latency_ms) && node_ids == working_nodes,
+                "{scheme}: {latency_ms} ms, {node_ids:?}"
+            );
+            let faults = cluster.get_node(NodeId(1)).get_status().faults;
+            assert!(faults.contains(&NodeFault::AuditStalled));
+            cluster.run_for(Duration::from_secs(2));
+            let (latency_ms, node_ids) = sign_and_list_logs(&mut cluster, &key).unwrap();
+            assert!(
+                latency_ms < 100 && node_ids == working_nodes,
+                "{scheme}: {latency_ms} ms, {node_ids:?}"
+            );
+        }
+    }
+}
+
+/// P4
+#[test]
+fn paused_holders_do_not_stop_a_key_whose_other_logs_are_stalled() {
+    let (mut cluster, key) = start_with_key(Scheme::Ed25519, StallPolicy::Sign);
+    slow_volumes(&mut cluster, &[1, 2], [0, 60_000]);
+    [4, 5].into_iter().for_each(|node_id| cluster.pause_node(NodeId(node_id)));
+    assert!((0..3).any(|_| sign_and_list_logs(&mut cluster, &key).is_some()));
+    assert_eq!(sign_and_list_logs(&mut cluster, &key).map(|(_, node_ids)| node_ids), Some(vec![3]));
+}
+
+/// The event is then older than the timeout of a stall, although the volume works.
+#[test]
+fn paused_signer_does_not_sign_ahead_of_its_log() {
+    let (mut cluster, key) = start_with_key(Scheme::Ed25519, StallPolicy::Sign);
+    [4, 5].into_iter().for_each(|node_id| cluster.crash_node(NodeId(node_id)));
+    cluster.run_for(Duration::from_secs(1));
+    slow_volumes(&mut cluster, &[1], [0, 5000]);
+    let handle = cluster.send_sign_request(NodeId(1), &key);
+    cluster.run_for(Duration::from_millis(200));
+    cluster.pause_node(NodeId(1));
+    cluster.run_for(Duration::from_secs(4));
+    cluster.resume_node(NodeId(1));
+    assert!(cluster.wait_for_reply(handle).latency >= Duration::from_secs(5));
 }
 
 #[test]

@@ -18,6 +18,7 @@ const SCHEME_NAMES: [&str; 3] = ["ed25519", "bip340", "ecdsa-secp256k1"];
 /// A library for `LD_PRELOAD` that delays each write of an audit file by `DELAY_MS`. In `DIRECTORY`, it
 /// counts the calls in the files `write` and `sync`, and blocks them once `NAME-stalls` exists.
 /// While `sync-fails` exists, each sync fails; during a stall, only the first of each process.
+/// While `sync-lags` exists, each sync takes 300 ms more. `NAME-stalls` spares a node whose `IS_SPARED` is 1.
 /// `fsync-N.jsonl` gets the synced length of each `audit-N.jsonl`. A write of the ring is also a sync.
 const VOLUME_LIBRARY_SOURCE: &str = r#"
 #include <errno.h>
@@ -36,13 +37,14 @@ static int observe_call(int file, const char *name, char *target) {
     sprintf(path, "%s/%s-fails", getenv("DIRECTORY"), name);
     int is_failing = access(path, F_OK) == 0;
     sprintf(path, "%s/%s-stalls", getenv("DIRECTORY"), name);
-    int is_stalled = access(path, F_OK) == 0;
+    int is_stalled = access(path, F_OK) == 0 && !atoi(getenv("IS_SPARED"));
     if (is_failing && !(is_stalled && failure_count++)) return errno = EIO, -1;
     if (!is_stalled) *strrchr(path, '-') = 0;
     int counter = open(path, O_WRONLY | O_APPEND | O_CREAT, 0600);
     if (write(counter, ".", 1) != 1) _exit(1);
     close(counter);
     while (is_stalled) pause();
+    if (access(strcat(path, "-lags"), F_OK) == 0) usleep(300000);
     return 1;
 }
 ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
@@ -65,6 +67,14 @@ int fdatasync(int file) {
 "#;
 
 async fn start_slow_cluster(workspace: &Workspace, audit_settings: &str) -> (LocalCluster, Client) {
+    start_with_spared_nodes(workspace, audit_settings, &[]).await
+}
+
+async fn start_with_spared_nodes(
+    workspace: &Workspace,
+    audit_settings: &str,
+    spared_ids: &'static [u32],
+) -> (LocalCluster, Client) {
     // A cluster starts only in an empty directory.
     let build_workspace = Workspace::new();
     let library = build_workspace.compile_library(VOLUME_LIBRARY_SOURCE);
@@ -77,6 +87,8 @@ async fn start_slow_cluster(workspace: &Workspace, audit_settings: &str) -> (Loc
             ("LD_PRELOAD".into(), build_workspace.get_path(library).display().to_string()),
             ("DIRECTORY".into(), directory.clone()),
             ("DELAY_MS".into(), (node_id.0 % 2 * 30).to_string()),
+            ("IS_SPARED".into(), u8::from(spared_ids.contains(&node_id.0)).to_string()),
+            ("RUNTIME_DIRECTORY".into(), directory.clone()),
         ]
     }));
     let cluster = LocalCluster::start(options).await.unwrap();
@@ -142,6 +154,13 @@ fn count_logs(workspace: &Workspace, request_id: RequestId, crash: Crash) -> usi
     (1..=5).filter(is_logged).count()
 }
 
+fn count_spill_files(workspace: &Workspace, request_id: RequestId) -> usize {
+    let paths = fs::read_dir(workspace.get_directory()).unwrap().map(|entry| entry.unwrap().path());
+    let paths = paths.filter(|path| path.to_string_lossy().contains("/keymend-audit-"));
+    let texts = paths.filter_map(|path| fs::read_to_string(path).ok());
+    texts.filter(|text| text.contains(&request_id.to_string())).count()
+}
+
 async fn check_logs_of_signatures(
     workspace: &Workspace,
     client: &Client,
@@ -150,16 +169,15 @@ async fn check_logs_of_signatures(
 ) {
     let mut late_count = 0;
     for arguments in keys.iter().cycle().take(30) {
-        late_count +=
-            u32::from(count_logs_of_signature(workspace, client, arguments, crash).await < 3);
+        let request_id = RequestId(rand::random());
+        client.sign_with_id(request_id, arguments.clone()).await.unwrap();
+        if count_logs(workspace, request_id, crash) < 3 {
+            // D3: on a busy machine a write can exceed its timeout, and the node then spills the event.
+            assert!(crash == Crash::Kill && count_spill_files(workspace, request_id) > 0);
+            late_count += 1;
+        }
     }
     assert!(late_count < 15, "{late_count} of 30 signatures preceded their events");
-    let warning = if crash == Crash::Kill { "slow audit log write" } else { "slow audit log" };
-    // D3: on a busy machine a write can exceed its timeout, which the node must then report.
-    wait_until("no signature precedes its events without a warning", || {
-        let read_log = |node_id| workspace.read_file(&format!("logs/node-{node_id}.log"));
-        late_count == 0 || (1..=5).map(read_log).any(|log| log.contains(warning))
-    });
 }
 
 async fn check_kill_during_stalled_syncs(audit_settings: &str) {
@@ -231,7 +249,7 @@ async fn stopping_signer_sends_the_part_that_it_has_logged() {
     for node_id in node_ids {
         cluster.kill_node(node_id).await.unwrap();
     }
-    workspace.write_file("sync-stalls", "");
+    workspace.write_file("sync-lags", "");
     // The client cannot reach the signer, so no open HTTP request delays its stop.
     let path = "node-2/node.toml";
     let address = keymend_node::Config::load_file(workspace.get_path(path)).unwrap().api_listen;
@@ -239,7 +257,6 @@ async fn stopping_signer_sends_the_part_that_it_has_logged() {
     workspace
         .write_file(path, workspace.read_file(path).replace(&address.to_string(), &other_address));
     // The coordinator abandons an attempt if the link closes before the third part has arrived.
-    // From the second trial on, that part waits for no sync.
     for _ in 0..8 {
         cluster.restart_node(signer).await.unwrap();
         let (client, arguments, request_id) =
@@ -308,6 +325,58 @@ async fn one_client_cannot_use_the_audit_space_of_another() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn preflight_measures_the_syncs_of_the_audit_volume() {
+    let workspace = Workspace::new();
+    workspace.start_cluster(5).await.kill_all_nodes();
+    let mut config =
+        keymend_node::Config::load_file(workspace.get_path("node-1/node.toml")).unwrap();
+    // The library delays the syncs below a path with this name.
+    let directory = config.audit.directory.insert(workspace.get_path("audit-0"));
+    fs::create_dir(directory).unwrap();
+    workspace.write_file("preflight.toml", config.encode_toml().unwrap());
+    workspace.write_file("sync-lags", "");
+    let mut command = workspace.build_command("node preflight --json --config preflight.toml");
+    command.env("LD_PRELOAD", workspace.get_path(workspace.compile_library(VOLUME_LIBRARY_SOURCE)));
+    command
+        .env("DIRECTORY", workspace.get_directory())
+        .envs([("DELAY_MS", "0"), ("IS_SPARED", "0")]);
+    let report: serde_json::Value =
+        serde_json::from_slice(&command.output().unwrap().stdout).unwrap();
+    let mut checks = report["checks"].as_array().unwrap().iter();
+    let check = checks.find(|check| check["name"] == "audit fsync latency").unwrap();
+    assert!(check.to_string().contains("exceeds 50ms"), "{check}");
+}
+
+/// The volume of the log outlives a blank data directory that is never approved.
+#[tokio::test(flavor = "multi_thread")]
+async fn unapproved_incarnation_leaves_the_log_intact() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let verify = "audit verify node-1/data/audit --node 1";
+    wait_until("the log has a checkpoint", || {
+        workspace.build_command(verify).output().unwrap().status.success()
+    });
+    cluster.kill_all_nodes();
+    workspace.wait_for_unlock(1);
+    let mut config =
+        keymend_node::Config::load_file(workspace.get_path("node-1/node.toml")).unwrap();
+    config.audit.directory = Some(config.get_audit_directory());
+    config.data_directory = workspace.get_path("blank");
+    workspace.write_file("node-1/node.toml", config.encode_toml().unwrap());
+    workspace.run_command("node init --config node-1/node.toml");
+    let count_events = || workspace.run_json(verify)["event_count"].as_u64().unwrap();
+    let event_count = count_events();
+    cluster.restart_node(keymend_protocol::NodeId(1)).await.unwrap();
+    wait_until("the blank node logs its cluster file", || count_events() > event_count);
+    let pid = rustix::process::Pid::from_raw(
+        cluster.get_pid(keymend_protocol::NodeId(1)).unwrap() as i32
+    );
+    rustix::process::kill_process(pid.unwrap(), rustix::process::Signal::INT).unwrap();
+    cluster.wait_for_exit(keymend_protocol::NodeId(1)).await;
+    workspace.run_command(verify);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn signature_during_a_stall_of_all_volumes_survives_a_kill() {
     let workspace = Workspace::new();
     let (cluster, client) = start_slow_cluster(&workspace, "").await;
@@ -332,7 +401,39 @@ async fn signature_during_a_stall_of_all_volumes_survives_a_kill() {
     assert_eq!(workspace.run_command("audit query --logs .").matches(" verified").count(), 3);
 }
 
-/// A limit of the threat model: by default, a node signs although no storage works (P4).
+#[tokio::test(flavor = "multi_thread")]
+async fn every_working_log_stores_the_event_while_the_others_are_stalled() {
+    for spared_ids in [&[3, 4, 5][..], &[4, 5], &[5]] {
+        let workspace = Workspace::new();
+        let (_cluster, client) = start_with_spared_nodes(&workspace, "", spared_ids).await;
+        let keys = SCHEME_NAMES.map(|name| create_key(&workspace, name));
+        workspace.write_file("sync-stalls", "");
+        for arguments in keys.iter().cycle().take(9) {
+            let log_count =
+                count_logs_of_signature(&workspace, &client, arguments, Crash::PowerLoss);
+            assert_eq!(log_count.await, spared_ids.len());
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn node_whose_log_never_opened_refuses_to_sign() {
+    let workspace = Workspace::new();
+    let (cluster, client) = start_slow_cluster(&workspace, "").await;
+    let arguments = create_key(&workspace, "ed25519");
+    cluster.kill_all_nodes();
+    for node_id in cluster.get_node_ids() {
+        // Opening a FIFO without a writer blocks, as on a volume that hangs.
+        let path = workspace.get_path(&format!("node-{node_id}/data/audit/.quota"));
+        drop(fs::remove_file(&path));
+        assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    assert!(client.sign_batch(vec![arguments]).await[0].is_err());
+    wait_for_message(&workspace, "faults={AuditUnavailable}");
+}
+
+/// A limit of the threat model: by default, a key signs although no holder's log works (P4).
 #[tokio::test(flavor = "multi_thread")]
 async fn power_loss_during_a_stall_of_all_syncs_loses_the_event_of_a_signature() {
     let workspace = Workspace::new();
@@ -340,6 +441,8 @@ async fn power_loss_during_a_stall_of_all_syncs_loses_the_event_of_a_signature()
     let arguments = create_key(&workspace, "ed25519");
     workspace.write_file("sync-stalls", "");
     assert_eq!(count_logs_of_signature(&workspace, &client, &arguments, Crash::PowerLoss).await, 0);
+    let read_log = |node_id| workspace.read_file(&format!("logs/node-{node_id}.log"));
+    wait_until("a signer warns", || (1..=5).map(read_log).any(|log| log.contains("signing ahead")));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,6 +4,7 @@
 
 mod approval;
 mod arithmetic;
+mod audit_device;
 mod audit_faults;
 mod backup;
 mod catalog;

@@ -30,8 +30,7 @@ use keymend_crypto::identity::SigningKey;
 use keymend_crypto::identity::{PublicKey, Signature};
 use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::{
-    AUDIT_STALL_TIMEOUT, AUDIT_WAIT_TIMEOUT, AuditAccount, AuditCheckpoint, AuditEvent,
-    AuditProgress,
+    AUDIT_STALL_TIMEOUT, AuditAccount, AuditCheckpoint, AuditEvent, AuditProgress,
 };
 use keymend_store::StoreError;
 use keymend_store::audit::{
@@ -85,8 +84,7 @@ pub(crate) struct AuditWriter {
     was_ring_usable: bool,
     /// The last result of [`Self::update_stall`].
     is_stalled: bool,
-    /// The last warning about an overdue write, and about an overdue sync.
-    bypass_warned_at: [Option<Instant>; 2],
+    bypass_warned_at: Option<Instant>,
     stall_policy: StallPolicy,
     public_key: PublicKey,
     sender: Sender<Input>,
@@ -260,7 +258,7 @@ impl AuditWriter {
             woken_at: Instant::now(),
             was_ring_usable: false,
             is_stalled: false,
-            bypass_warned_at: [None; 2],
+            bypass_warned_at: None,
             stall_policy: config.audit.on_stall.unwrap_or_default(),
             public_key,
             spill_queue: SpillQueue::new(location, Arc::clone(&health.batch_counts)),
@@ -326,14 +324,16 @@ impl AuditWriter {
     }
 
     /// Executes [`keymend_protocol::Action::BypassAuditLog`].
-    pub fn bypass_log(&mut self, is_written: bool) {
+    pub fn bypass_log(&mut self, unreplicated_count: u64) {
         let now = Instant::now();
         self.submit_events(now, true);
-        let warned_at = &mut self.bypass_warned_at[usize::from(is_written)];
-        if warned_at.is_none_or(|time| now >= time + WARNING_INTERVAL) {
-            *warned_at = Some(now);
-            let stage = if is_written { "sync" } else { "write" };
-            tracing::warn!(timeout = ?AUDIT_WAIT_TIMEOUT, "signing ahead of a slow audit log {stage}");
+        let is_warning_due =
+            self.bypass_warned_at.is_none_or(|time| now >= time + WARNING_INTERVAL);
+        if unreplicated_count > 0 && is_warning_due {
+            self.bypass_warned_at = Some(now);
+            tracing::warn!(
+                "signing ahead of a stalled audit log, with fewer than 3 other working logs"
+            );
         }
     }
 
@@ -371,11 +371,12 @@ impl AuditWriter {
             && (may_stall || !self.is_stalled)
     }
 
-    /// D3: returns whether events wait in memory at `now`, because writes are slow or fail.
-    pub fn update_stall(&mut self, now: Instant) -> bool {
+    /// D3: returns whether events wait in memory at `now`, because writes are slow or fail. The oldest
+    /// event that an output can wait for has been pending for `event_age`.
+    pub fn update_stall(&mut self, now: Instant, event_age: Duration) -> bool {
         let pending_since = *self.health.0.pending_since.lock();
         let starts = pending_since.into_iter().chain(self.ring.get_write_start());
-        let age = starts.map(|since| now - since).max().unwrap_or_default();
+        let age = starts.map(|since| now - since).fold(event_age, Duration::max);
         self.is_stalled = age > AUDIT_STALL_TIMEOUT || self.health.0.is_failing.load(Relaxed);
         self.is_stalled
     }

@@ -100,6 +100,8 @@ impl RingWriter {
                 return;
             }
             (self.ring, self.has_gap) = (None, false);
+            self.io.replace_failed_writer();
+            self.queue_depth = self.io.get_queue_depth();
             self.state.submitted_number.store(self.submitted_number, SeqCst);
             return self.state.is_held.store(false, SeqCst);
         }

@@ -44,6 +44,19 @@ impl RingIo {
         }
     }
 
+    /// Changes to a thread if `io_uring` has refused a submission. No write may be in flight.
+    pub fn replace_failed_writer(&mut self) {
+        #[cfg(target_os = "linux")]
+        if let Self::Uring(writer) = self
+            && let Some(events) = writer.get_events_after_failure()
+        {
+            match Self::new(false, events) {
+                Ok(writer) => *self = writer,
+                Err(error) => tracing::warn!(%error, "cannot replace io_uring"),
+            }
+        }
+    }
+
     /// Returns how many writes can be in flight.
     pub fn get_queue_depth(&self) -> usize {
         match self {

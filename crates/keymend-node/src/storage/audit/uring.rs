@@ -71,6 +71,11 @@ impl UringWriter {
         }
     }
 
+    /// Returns the channel for a successor, if a submission has failed.
+    pub fn get_events_after_failure(&self) -> Option<EventSender> {
+        self.has_failed.then(|| self.events.clone())
+    }
+
     /// Returns the results in the order of submission, whatever the order of completion.
     pub fn take_result(&mut self) -> Option<io::Result<u64>> {
         for completion in self.queues.completion() {

@@ -27,7 +27,9 @@ use crate::sign::Method;
 use crate::sign::input::SigningTimer;
 use crate::sign::interface::SIGNING_TIMEOUT;
 use crate::sign::signer::get_arguments;
-use crate::{Context, Counter, DropCause, HedgeDeferral, Instant, KeyId, NodeId};
+use crate::{
+    AUDIT_STALL_TIMEOUT, Context, Counter, DropCause, HedgeDeferral, Instant, KeyId, NodeId,
+};
 
 /// The tokens of a hedge against signers that answer probes. A late signer is better evidence, and costs 1.
 const SLOWNESS_TOKEN_COUNT: u32 = 3;
@@ -245,6 +247,11 @@ impl Planner {
         coordination: &mut SigningCoordination,
     ) -> Result<Instant, Outcome> {
         let now = context.get_now();
+        // P4: the signers can wait for their audit logs until those count as stalled.
+        if now >= coordination.deadline && context.has_late_audit_log(coordination.admitted_at) {
+            let deadline = coordination.admitted_at + SIGNING_TIMEOUT + AUDIT_STALL_TIMEOUT;
+            coordination.deadline = coordination.requester.call.get_deadline().min(deadline);
+        }
         if now >= coordination.deadline {
             return Err(Outcome::Failed(self.record_timeout(context, coordination)));
         }

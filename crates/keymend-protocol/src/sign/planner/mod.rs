@@ -138,6 +138,13 @@ impl Planner {
                 health.is_recovered = is_recovered;
                 health.record_probe(now, Instant(sent_us), job_delay, latency_target);
             }
+            SignMessage::AuditCopy { number, request } => {
+                context.accept_audit_copy(sender, number, &request)
+            }
+            SignMessage::AuditCopyAck { number, item_hash, is_stored } => {
+                context.releases.copies.record_answer(sender, number, item_hash, is_stored);
+                context.release_outputs();
+            }
             message => self.schemes.handle_message(context, sender, message),
         }
         self.handle_reports(context);

@@ -110,7 +110,9 @@ impl Schemes {
             // The planner handles these.
             SignMessage::Refusal { .. }
             | SignMessage::Probe { .. }
-            | SignMessage::ProbeAck { .. } => {}
+            | SignMessage::ProbeAck { .. }
+            | SignMessage::AuditCopy { .. }
+            | SignMessage::AuditCopyAck { .. } => {}
         }
     }
 
