@@ -124,6 +124,11 @@ struct Health {
 }
 
 impl Health {
+    fn is_stalled(&self, now: Instant, event_age: Duration) -> bool {
+        let operation_age = self.pending_since.lock().map_or(Duration::ZERO, |since| now - since);
+        operation_age.max(event_age) > AUDIT_STALL_TIMEOUT || self.is_failing.load(Relaxed)
+    }
+
     fn update_approval(&self, cluster: &ClusterState, public_key: PublicKey) {
         let mut incarnations = cluster.get_incarnations().values();
         let is_approved = incarnations.any(|incarnation| incarnation.public_key == public_key);
@@ -374,10 +379,8 @@ impl AuditWriter {
     /// D3: returns whether events wait in memory at `now`, because writes are slow or fail. The oldest
     /// event that an output can wait for has been pending for `event_age`.
     pub fn update_stall(&mut self, now: Instant, event_age: Duration) -> bool {
-        let pending_since = *self.health.0.pending_since.lock();
-        let starts = pending_since.into_iter().chain(self.ring.get_write_start());
-        let age = starts.map(|since| now - since).fold(event_age, Duration::max);
-        self.is_stalled = age > AUDIT_STALL_TIMEOUT || self.health.0.is_failing.load(Relaxed);
+        let ring_age = self.ring.get_write_start().map_or(Duration::ZERO, |start| now - start);
+        self.is_stalled = self.health.0.is_stalled(now, event_age.max(ring_age));
         self.is_stalled
     }
 }

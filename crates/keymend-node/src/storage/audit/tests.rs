@@ -113,3 +113,13 @@ fn first_checkpoint_of_a_resumed_log_is_announced() {
         assert_eq!(thread.unsynced_checkpoint.is_some(), expected);
     }
 }
+
+/// An event waits for the sync in flight, and then for its own.
+#[test]
+fn stall_counts_the_age_of_the_oldest_event() {
+    let (health, start) = (Health::default(), Instant::now());
+    *health.pending_since.lock() = Some(start);
+    let is_stalled =
+        |age_s| health.is_stalled(start + Duration::from_secs(2), Duration::from_secs(age_s));
+    assert_eq!([2, 4].map(is_stalled), [false, true]);
+}

@@ -128,6 +128,20 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn thread_replaces_io_uring_after_a_failed_submission() {
+        use super::super::ring_io::RingIo;
+        let Ok(writer) = UringWriter::new(EventSender::create_channel().0) else {
+            return eprintln!("skipped: this system has no io_uring");
+        };
+        let mut io = RingIo::Uring(writer.into());
+        io.replace_failed_writer();
+        let RingIo::Uring(writer) = &mut io else { panic!("a working writer was replaced") };
+        writer.has_failed = true;
+        io.replace_failed_writer();
+        assert!(matches!(io, RingIo::Thread(..)));
+    }
+
     /// T4
     #[tokio::test]
     async fn finished_write_waits_for_an_earlier_one() {

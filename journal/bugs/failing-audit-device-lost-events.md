@@ -1,0 +1,16 @@
+# A failing audit device and a restart lost the events of returned signatures
+
+**Found by** a model tester.
+
+**Symptom.** Buffered writes succeeded and syncs failed. After a stop and a new mount, 246 of 300 returned signatures had no row, and `audit query` exited with 0.
+
+**Cause.** The spill queue dropped a batch after its buffered write, and a signature that went ahead of only a sync spilled nothing. A start removed a replayed spill file before any sync.
+
+**Fix.** A batch stays until a sync that follows its write has succeeded. All unsynced batches are spilled while the log is stalled, before any output that precedes the log, and at the stop.
+A replayed file is removed after the next successful sync. The replay skips the events that the open file has.
+
+**Cost.** A batch stays in memory for up to 5 s or 2 MiB. The healthy path makes no further system call.
+
+**Rejected.** Spilling every batch until the log has synced the last spilled one never ends under load, because each sync leaves a later batch behind.
+
+**Tests.** `written_batch_is_kept_until_its_sync`, `replayed_spill_file_stays_until_a_sync_succeeds` and `returned_signature_survives_each_failing_operation_with_a_thread`.
