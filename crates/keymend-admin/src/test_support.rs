@@ -24,6 +24,7 @@ pub(crate) fn build_cluster_status(state: &ClusterState) -> ClusterStatus {
         is_stopping: false,
         is_stop_planned: false,
         is_dealing_quota_exhausted: false,
+        exhausted_quota_count: 0,
         faults: Default::default(),
         clock_offset_ms: 0,
         startup: None,

@@ -229,6 +229,11 @@ fn register_status_metrics(registry: &mut Registry, status: &NodeStatus) {
         ("node_id", "The node's ID", status.node_id.0 as usize),
         ("ready", "1 while /readyz succeeds", status.is_ready.into()),
         ("uptime_seconds", "Time since the start", (recovery.uptime_ms / 1000) as usize),
+        (
+            "audit_exhausted_quotas",
+            "Clients that the audit quota refuses",
+            status.exhausted_quota_count,
+        ),
         ("freezes", "Freezes in force", status.freeze_count),
         ("open_sessions", "Unfinished protocol sessions", status.open_session_count),
         ("held_keys", "Keys of which the node holds a committed share", keys.held),

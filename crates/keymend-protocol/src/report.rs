@@ -73,6 +73,7 @@ impl NodeView<'_> {
                 .context
                 .exhausted_audit_accounts
                 .contains(&crate::AuditAccount::Dealings),
+            exhausted_quota_count: self.context.exhausted_audit_accounts.len(),
             faults: self.health.list_faults(self.context),
             clock_offset_ms: self.context.clock_offset_ms,
             startup: link::get_startup_status(self.context),

@@ -48,6 +48,9 @@ pub struct NodeStatus {
     /// Whether the node refuses creations and refreshes, because they have used their audit quota.
     #[serde(default)]
     pub is_dealing_quota_exhausted: bool,
+    /// The clients that the node refuses because of their audit quota. Creations and refreshes count as one.
+    #[serde(default)]
+    pub exhausted_quota_count: usize,
     /// What the node has found wrong with itself (D3). It recovers from each fault by itself.
     #[serde(default)]
     pub faults: BTreeSet<NodeFault>,

@@ -321,6 +321,12 @@ async fn one_client_cannot_use_the_audit_space_of_another() {
     workspace.run_command(&sign);
     while client.sign_batch(vec![arguments.clone(); 100]).await.iter().all(Result::is_ok) {}
     workspace.run_command(&format!("{sign} --timeout 2s"));
+    wait_until("the status shows the refusal", || {
+        let report = workspace.run_json("cluster status");
+        let is_reported = report["problems"].to_string().contains("audit quota is exhausted");
+        assert!(!is_reported || report["is_healthy"] == false, "{report}");
+        is_reported && report["ready_count"] == 5
+    });
     workspace.run_command("key create --scheme ed25519");
 }
 

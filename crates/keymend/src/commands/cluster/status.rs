@@ -50,8 +50,8 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct ClusterReport {
     cluster_id: ClusterId,
-    /// Whether `has_converged` holds, the cluster is not frozen, and no node has a recent alarm, an overdue link renewal or
-    /// retained damage.
+    /// Whether `has_converged` holds, the cluster is not frozen, and no node has a recent alarm, an overdue link renewal,
+    /// an exhausted audit quota or retained damage.
     is_healthy: bool,
     /// The condition of `--wait`. Any faulty peer can cause alarms, so they must not hold it up.
     has_converged: bool,
@@ -157,6 +157,7 @@ impl ClusterReport {
             && keys_by_holder_count[..HOLDER_COUNT].iter().all(|count| *count == 0);
         let has_alert = |status: &NodeStatus| {
             status.alarm_age_ms.is_some_and(|age_ms| age_ms < RECENT_ALARM_MS)
+                || status.exhausted_quota_count > 0
                 || status.peers.iter().any(|peer| peer.is_renewal_overdue)
         };
         // D1: every key with a row has its 5 shares, so damage matters only if it can hide a whole key.
@@ -270,6 +271,12 @@ fn find_problems(
         }
         if let Some(days) = status.audit_remaining_days.filter(|days| *days < AUDIT_WARNING_DAYS) {
             add_problem(*node_id, format!("{days} days remain until its audit volume is full"));
+        }
+        if let quota_count @ 1.. = status.exhausted_quota_count {
+            add_problem(
+                *node_id,
+                format!("refuses {quota_count} clients whose audit quota is exhausted"),
+            );
         }
         if let item_count @ 1.. = status.retained_damage {
             add_problem(*node_id, format!("its store retains {item_count} damaged items"));
