@@ -86,7 +86,7 @@ With a majority of the cell restored, blank or corrupt, and the rest silent, the
 In that run they must serve (T3, P4), list, and let dead nodes be drained. If the rest answers but could not be 3 holders, the run equals one in which it has invented the row (K2).
 So no design that keeps those promises closes the case. The 5-node tests of the former known issues now assert this limit, and `tests/rules/catalog.rs` has each on 12 nodes.
 
-The first seconds of a row are a choice, not such a limit: writing it before the client's answer would close them, at the price in the table above.
+The first seconds of a row were a choice, not such a limit. [The answer now waits for the row](bugs/row-spread-after-the-answer.md), with a timeout in place of the quorum that the table above rejects.
 
 ## Retained damage
 

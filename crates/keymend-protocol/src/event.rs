@@ -46,6 +46,8 @@ pub(crate) enum Event {
     KeyStateChanged(KeyId),
     /// K4: the catalog has these rows, whose versions this node may lack.
     RowsFound(Vec<crate::catalog::Row>),
+    /// K1: the version that clients have requested has settled, so only its row delays their answers.
+    RequestSettled(Box<crate::catalog::SettledRequest>),
     /// K3: the catalog's round has begun or finished.
     CatalogRoundChanged,
     /// V3: it is this node's turn to advance a version.

@@ -544,9 +544,8 @@ impl Node {
                 reconciler.recheck_restored_key(context, record.key_id);
             }
             Event::KeyErased(key_id) => reconciler.end_task_of_erased_key(context, key_id),
+            Event::RequestSettled(request) => self.catalog.confirm_request(context, *request),
             Event::RowsFound(rows) => {
-                let lost = rows.iter().filter(|row| reconciler.is_unrecoverable(&row.key_id));
-                catalog::announce_lost_rows(context, lost.copied());
                 rows.into_iter().for_each(|row| reconciler.check_row(context, row))
             }
             Event::CatalogRoundChanged => self.health.announce_condition(context, reconciler),
@@ -751,7 +750,7 @@ impl Node {
             erasures,
             health,
             audit_witness: _,
-            catalog: _,
+            catalog,
         } = self;
         NodeView {
             context,
@@ -760,6 +759,7 @@ impl Node {
             routes,
             lifecycle,
             reconciler,
+            catalog,
             sweep,
             scrub,
             erasures,

@@ -32,6 +32,7 @@ pub(crate) struct NodeView<'a> {
     pub(crate) routes: &'a Routes,
     pub(crate) lifecycle: &'a Lifecycle,
     pub(crate) reconciler: &'a Reconciler,
+    pub(crate) catalog: &'a crate::catalog::Catalog,
     pub(crate) sweep: &'a Sweep,
     pub(crate) scrub: &'a crate::scrub::Scrub,
     pub(crate) erasures: &'a Erasures,
@@ -85,13 +86,17 @@ impl NodeView<'_> {
                 held: self.context.keys.count_held(),
                 unsettled: self.reconciler.list_unsettled_keys().filter(is_unsettled).count(),
                 by_holder_count: self.health.get_holder_counts(),
-                awaiting_move: self.sweep.count_awaiting_move(self.context, self.reconciler),
+                awaiting_move: self.catalog.add_handover_count(
+                    self.context,
+                    self.sweep.count_awaiting_move(self.context, self.reconciler),
+                ),
                 deciding_holders: self.sweep.list_deciding_holders(self.context, self.reconciler),
             },
             recovery,
             peers,
             open_session_count: self.signing.count_sessions()
                 + self.lifecycle.count_sessions()
+                + self.catalog.count_sessions()
                 + self.reconciler.repairs.count_sessions()
                 + self.routes.count_sessions(),
             waits: self.list_waits(),

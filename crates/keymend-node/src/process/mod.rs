@@ -34,8 +34,8 @@ pub fn run_node(config: Config) -> Result<(), NodeError> {
     // A node that has lost a thread would keep its links open and answer nothing.
     let panic_queue = log_queue.clone();
     panic::set_hook(Box::new(move |panic| {
-        if std::thread::current().name() == Some(crate::storage::CATALOG_THREAD_NAME) {
-            return tracing::error!(%panic, "the catalog has failed");
+        if crate::storage::is_importing_rows() {
+            return tracing::error!(%panic, "the catalog of an earlier release is damaged");
         }
         tracing::error!(%panic, "aborting");
         panic_queue.wait_until_written();

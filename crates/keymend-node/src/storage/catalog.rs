@@ -18,14 +18,13 @@ use keymend_protocol::catalog::{
 use keymend_protocol::{KeyId, Priority};
 
 use self::files::{CatalogFiles, MAX_RECENT_ROWS};
+pub(crate) use self::redb_import::is_importing_rows;
 use super::JoinGuard;
 use crate::NodeError;
 use crate::driver::{Event, EventSender};
 use crate::workers::{BACKGROUND_NICE_INCREMENT, lower_thread_priority};
 
-/// A damaged file can make [`redb_import`] panic, so a panic of this thread does not end the process.
-pub(crate) const CATALOG_THREAD_NAME: &str = "catalog";
-/// A crash loses the rows of at most this long.
+/// A crash loses the unacknowledged rows of at most this long.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// Files that fail to open are retried only this often.
 const REOPEN_DELAY: Duration = Duration::from_secs(5);
@@ -50,7 +49,7 @@ impl CatalogThread {
             is_restoring: false,
         };
         let run_thread = move || store.run_jobs(&receiver, &events);
-        Ok(Self { sender, _thread: JoinGuard::spawn_thread(CATALOG_THREAD_NAME, run_thread)? })
+        Ok(Self { sender, _thread: JoinGuard::spawn_thread("catalog", run_thread)? })
     }
 
     /// Queues `job`. Its completion arrives like that of a background job.
@@ -70,8 +69,7 @@ pub fn store_catalog_rows(data_directory: &Path, rows: impl Iterator<Item = Row>
     while rows.peek().is_some() && files.error.is_none() {
         CatalogTable(&mut files).raise_rows(rows.by_ref().take(1 << 14));
     }
-    files.sync_rows();
-    files.error.is_none()
+    files.sync_rows().is_some() && files.error.is_none()
 }
 
 /// Opens the files on demand.
@@ -143,6 +141,10 @@ impl CatalogStore for LazyStore {
 
     fn raise_rows(&mut self, rows: Vec<Row>) -> Option<usize> {
         self.open_files()?.raise_rows(rows)
+    }
+
+    fn sync_rows(&mut self) -> Option<()> {
+        self.open_files()?.sync_rows()
     }
 
     fn get_summaries(&mut self, parent: Prefix) -> Option<[Summary; CHILD_COUNT]> {

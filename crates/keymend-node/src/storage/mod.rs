@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 pub(crate) use audit::AuditWriter;
 pub use audit::{AUDIT_WARNING_DAYS, AuditCapacity};
 pub use catalog::store_catalog_rows;
-pub(crate) use catalog::{CATALOG_THREAD_NAME, CatalogThread};
+pub(crate) use catalog::{CatalogThread, is_importing_rows};
 pub use cluster::read_starting_state;
 pub(crate) use cluster::{ClusterStore, StartFile};
 pub use damage::erase_damage;

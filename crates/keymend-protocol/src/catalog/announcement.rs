@@ -1,9 +1,10 @@
 //! K1: how a new row spreads. Its holders announce it, and each node of the cell counts them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_crypto::THRESHOLD;
 
+use super::replication::can_replicate;
 use super::{CatalogMessage, MAX_MESSAGE_ROWS, Row};
 use crate::cluster::LayoutId;
 use crate::{Context, NodeId};
@@ -16,29 +17,13 @@ const MAX_REPORT_COUNT: usize = 1 << 17;
 #[derive(Default)]
 pub(super) struct Announcements {
     unsent: Vec<Row>,
+    /// The peers that were unresponsive at an announcement, and have not been told of it.
+    skipped_peers: BTreeSet<NodeId>,
     /// The current generation and the previous one. Each row has a bit per holder that announced it.
     reports: [BTreeMap<(Row, LayoutId), u8>; 2],
     /// The reports in the current generation, by sender.
     report_counts: BTreeMap<NodeId, usize>,
     tick_count: u32,
-}
-
-/// K5: a lost key does not move, so its holders announce it to its cell in the newest layout.
-pub(crate) fn announce_lost_rows(context: &mut Context, rows: impl Iterator<Item = Row>) {
-    let Some(newest) = context.cluster.get_newest_layout().cloned() else { return };
-    let mut batches = BTreeMap::<_, Vec<_>>::new();
-    for row in rows {
-        let members = &newest.select_cell(row.key_id.get_seed()).members;
-        let node_ids = members.iter().map(|member| member.node_id);
-        let is_foreign =
-            |id: &NodeId| *id != context.id && !context.links.get_cell_peers().contains(id);
-        node_ids.filter(is_foreign).for_each(|id| batches.entry(id).or_default().push(row));
-    }
-    for (node_id, rows) in batches {
-        for rows in rows.chunks(MAX_MESSAGE_ROWS) {
-            context.send_message(node_id, CatalogMessage::Announcement(rows.into()));
-        }
-    }
 }
 
 impl Announcements {
@@ -53,8 +38,15 @@ impl Announcements {
             for peer in context.links.get_cell_peers().clone() {
                 if context.is_responsive(peer) {
                     context.send_message(peer, CatalogMessage::Announcement(rows.into()));
+                } else {
+                    self.skipped_peers.insert(peer);
                 }
             }
+        }
+        let returned_peers =
+            self.skipped_peers.extract_if(.., |peer| can_replicate(context, *peer));
+        for peer in Vec::from_iter(returned_peers) {
+            context.send_message(peer, CatalogMessage::SkippedAnnouncements);
         }
         self.tick_count += 1;
         if self.tick_count.is_multiple_of(GENERATION_TICKS) {

@@ -30,11 +30,14 @@ impl Voters {
 
     /// Returns whether `is_counted` holds for 3 possible holders of one key, so for an honest node.
     pub(super) fn has_witnesses(&self, is_counted: impl Fn(&NodeId) -> bool) -> bool {
-        self.0.iter().any(|members| {
-            let counted = members.iter().filter(|member| is_counted(&member.node_id));
-            count_placeable(counted.map(|member| member.zone.as_str())) >= THRESHOLD
-        })
+        self.0.iter().any(|members| has_witnesses(members, &is_counted))
     }
+}
+
+/// Returns whether `is_counted` holds for 3 of the `members` that could hold one key.
+pub(super) fn has_witnesses(members: &[Member], is_counted: impl Fn(&NodeId) -> bool) -> bool {
+    let counted = members.iter().filter(|member| is_counted(&member.node_id));
+    count_placeable(counted.map(|member| member.zone.as_str())) >= THRESHOLD
 }
 
 /// How a pass continues with one child of a prefix.

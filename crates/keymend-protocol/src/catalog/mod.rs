@@ -3,10 +3,14 @@
 //! A row outlives the disks of its key's holders. It only withholds a conclusion or raises a version
 //! number, and never installs or erases a share. New rows spread by [`announcement`]. A [`pass`]
 //! finds the others. The first pass of a process follows a [`scan`], and is its [`round`].
+//! A [`replication`] is acknowledged: a [`confirmation`] and a [`handover`] wait for it.
 
 mod announcement;
+mod confirmation;
 mod decide;
+mod handover;
 mod pass;
+mod replication;
 mod round;
 mod row;
 mod scan;
@@ -21,9 +25,12 @@ use keymend_crypto::THRESHOLD;
 use serde::{Deserialize, Serialize};
 
 use self::announcement::Announcements;
-pub(crate) use self::announcement::announce_lost_rows;
+pub(crate) use self::confirmation::SettledRequest;
+use self::confirmation::{Confirmations, WaitId};
 use self::decide::{PageDecision, Voters, decide_page};
+use self::handover::{Handover, HandoverSlice};
 use self::pass::{Pass, StepOutcome};
+use self::replication::{BatchResult, Replication};
 pub(crate) use self::round::CatalogRound;
 use self::row::compute_page_digest;
 pub use self::row::{CHILD_COUNT, Page, PageDigest, Prefix, Row, Summary, VersionRank};
@@ -40,7 +47,7 @@ use crate::{Context, Instant, KeyId, NodeId};
 
 /// S6: no message has more rows. It is twice the default page, whose rows can grow during a step.
 const MAX_MESSAGE_ROWS: usize = 1024;
-/// S6: exceeds [`MAX_MESSAGE_ROWS`] rows of at most 104 bytes.
+/// S6: exceeds [`MAX_MESSAGE_ROWS`] rows of at most 104 bytes, each with a node ID.
 pub(crate) const MAX_MESSAGE_BYTES: usize = 128 * 1024;
 /// Bounds the rows that wait for a stalled disk. A scan and a pass find those that are dropped.
 const MAX_UNWRITTEN_ROWS: usize = 1 << 16;
@@ -66,12 +73,20 @@ const MIN_URGENT_ROW_COUNT: usize = 8;
 /// A message of the catalog.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum CatalogMessage {
-    /// Versions that have just settled, or are lost and change cells. The sender is one of their holders.
+    /// Versions that have just settled. The sender is one of their holders.
     Announcement(Vec<Row>),
     /// The query of the step with this ID.
     Request(u64, CatalogQuery),
     /// Answers the `Request` with this ID.
     Response(u64, CatalogAnswer),
+    /// Asks the recipient to attest these rows, or higher ones, to their cells. From link format 8.
+    AttestationRequest(Vec<Row>),
+    /// Rows that the sender has, each with the node that has requested it. From link format 8.
+    Attestation(Vec<(Row, NodeId)>),
+    /// The sender has synced these rows, which the recipient has requested. From link format 8.
+    Acknowledgement(Vec<Row>),
+    /// The sender has omitted announcements while the recipient was unresponsive. From link format 8.
+    SkippedAnnouncements,
 }
 
 /// What a step asks for.
@@ -99,6 +114,9 @@ pub enum CatalogAnswer {
 pub(crate) enum CatalogTimer {
     Advance,
     EndStep(u64),
+    ReplicateBatch,
+    RetryConfirmation(WaitId),
+    AdvanceHandover,
 }
 
 impl From<CatalogTimer> for Timer {
@@ -108,21 +126,28 @@ impl From<CatalogTimer> for Timer {
 }
 
 pub(crate) enum CatalogResult {
-    /// With whether the write has succeeded.
-    Written(bool),
+    /// The result of a job during which the store has failed, so that it can lack any row.
+    StoreFailed(Box<CatalogResult>),
+    Written,
     /// With the ID of the step that each answers.
     Answers(NodeId, Vec<(u64, CatalogAnswer)>),
     /// With the ID of its job.
     Scanned(u64, Option<ScannedSlice>),
     /// With the ID of its job, and the number of stored rows. The decision has only this node's keys.
     Decided(u64, Page, PageDecision, usize),
+    Replicated(BatchResult),
+    HandoverScanned(Option<HandoverSlice>),
 }
 
 #[derive(Default)]
 pub(crate) struct Catalog {
     announcements: Announcements,
+    replication: Replication,
+    confirmations: Confirmations,
+    handover: Handover,
     unwritten: Vec<Row>,
-    is_writing: bool,
+    /// The unfinished jobs that write rows of `unwritten`.
+    write_count: usize,
     /// Whether a row of an own entry may be unwritten. No peer could supply it if all holders lack it.
     needs_scan: bool,
     /// S6: the nodes whose requests a job answers, and the latest requests that each has sent since.
@@ -140,8 +165,10 @@ pub(crate) struct Catalog {
     layouts: Vec<LayoutId>,
     /// Whether the next step follows at once, and whether all steps of this pass do.
     is_behind: bool,
+    is_pass_urgent: bool,
+    /// Whether rows can be missing in the part that this pass has covered, so the next is urgent too.
     has_missed_announcements: bool,
-    /// When each peer that has connected within the last [`PASS_INTERVAL`] did so.
+    /// When each peer that has connected or reported skipped announcements within the last [`PASS_INTERVAL`] did so.
     connection_times: BTreeMap<NodeId, Instant>,
     timer: Option<(Instant, TimerId)>,
     id_count: u64,
@@ -151,7 +178,10 @@ pub(crate) struct Catalog {
 impl Catalog {
     pub(crate) fn handle_tick(&mut self, context: &mut Context, reconciler: &Reconciler) {
         self.announcements.handle_tick(context);
+        self.replication.handle_tick();
         self.write_rows(context);
+        self.handover.request_batch(context);
+        self.advance_handover(context);
         if self.timer.is_none() {
             self.advance_comparison(context, reconciler);
         }
@@ -169,6 +199,11 @@ impl Catalog {
                 self.advance_comparison(context, reconciler);
             }
             CatalogTimer::EndStep(step_id) => self.end_step(context, step_id),
+            CatalogTimer::ReplicateBatch => self.replication.handle_batch_timer(context),
+            CatalogTimer::RetryConfirmation(wait_id) => {
+                self.confirmations.handle_retry_timer(context, wait_id)
+            }
+            CatalogTimer::AdvanceHandover => self.advance_handover(context),
         }
     }
 
@@ -184,12 +219,26 @@ impl Catalog {
                 rows.truncate(MAX_MESSAGE_ROWS);
                 rows.retain(|row| self.announcements.count_report(context, sender, *row));
                 rows.iter().for_each(|row| self.queue_row(*row));
-                // The scan finds the others, and a rebuild needs no task for them.
-                if self.has_scanned {
-                    report_rows(context, rows);
+                self.handover.record_new_rows(context, &rows);
+                self.report_new_rows(context, rows);
+            }
+            CatalogMessage::Attestation(rows) => {
+                let rows = self.replication.count_attestations(context, sender, rows);
+                // A scan that starts before the replication's write must see them.
+                rows.iter().for_each(|row| self.queue_row(*row));
+                self.report_new_rows(context, rows);
+            }
+            CatalogMessage::Acknowledgement(rows) => {
+                self.handover.count_acknowledgements(context, sender, &rows);
+                for row in rows {
+                    self.confirmations.count_acknowledgement(context, sender, row);
                 }
             }
             _ if !is_member => {}
+            CatalogMessage::SkippedAnnouncements => self.handle_peer_connected(context, sender),
+            CatalogMessage::AttestationRequest(rows) => {
+                self.replication.attest_rows(context, sender, rows)
+            }
             CatalogMessage::Request(step_id, query) => {
                 self.queue_query(context, sender, step_id, query)
             }
@@ -200,10 +249,16 @@ impl Catalog {
     }
 
     pub(crate) fn handle_result(&mut self, context: &mut Context, result: CatalogResult) {
+        // The job of an abandoned pass has stored its rows too.
+        if let CatalogResult::Decided(_, _, decision, _) = &result {
+            self.handover.record_new_rows(context, &decision.accepted);
+        }
         match result {
-            CatalogResult::Written(is_stored) => {
-                (self.is_writing, self.needs_scan) = (false, self.needs_scan || !is_stored)
+            CatalogResult::StoreFailed(result) => {
+                (self.needs_scan, self.has_missed_announcements) = (true, true);
+                self.handle_result(context, *result);
             }
+            CatalogResult::Written => self.write_count -= 1,
             CatalogResult::Answers(node_id, answers) => {
                 for (step_id, answer) in answers {
                     context.send_message(node_id, CatalogMessage::Response(step_id, answer));
@@ -218,8 +273,7 @@ impl Catalog {
             CatalogResult::Scanned(_, None) => {
                 self.schedule_advance(context, BACKGROUND_STEP_DELAY)
             }
-            CatalogResult::Scanned(_, Some(ScannedSlice { rows, next, is_stored })) => {
-                self.needs_scan |= !is_stored;
+            CatalogResult::Scanned(_, Some(ScannedSlice { rows, next })) => {
                 report_rows(context, rows);
                 self.scan_start = next;
                 match next.is_some() || self.is_round_pass() {
@@ -237,7 +291,30 @@ impl Catalog {
                 report_rows(context, decision.accepted);
                 self.finish_page(context, page, decision.undetermined);
             }
+            CatalogResult::Replicated(result) => self.replication.finish_batch(context, result),
+            CatalogResult::HandoverScanned(slice) => self.handover.finish_slice(context, slice),
         }
+    }
+
+    /// K1: answers `request` once the cell has synced the row of its version.
+    pub(crate) fn confirm_request(&mut self, context: &mut Context, request: SettledRequest) {
+        self.confirmations.start_wait(context, request);
+    }
+
+    /// Counts the versions whose answers wait for their rows.
+    pub(crate) fn count_sessions(&self) -> usize {
+        self.confirmations.count_sessions()
+    }
+
+    /// L4, K5: adds the rows that await a handover to the `share_count` that awaits a move.
+    pub(crate) fn add_handover_count(
+        &self,
+        context: &Context,
+        share_count: Option<usize>,
+    ) -> Option<usize> {
+        let counts = [share_count, self.handover.count_pending_rows(context)];
+        let sum = counts.into_iter().flatten().sum();
+        (sum > 0 || !counts.contains(&None)).then_some(sum)
     }
 
     /// Stores and announces the row of a version that has settled on this holder.
@@ -264,6 +341,7 @@ impl Catalog {
 
     /// K3: the rows that concern this node depend on the layouts, and a new one can have other voters.
     pub(crate) fn update_layouts(&mut self, context: &mut Context) {
+        self.advance_handover(context);
         let layouts = list_layouts(context);
         if !self.has_scanned || layouts == self.layouts {
             return;
@@ -284,7 +362,7 @@ impl Catalog {
         self.start_round(context);
     }
 
-    /// A peer can bring rows. Fewer than 3 new links cannot have lost all announcements of a row.
+    /// A peer can bring rows. Fewer than 3 new or resumed links cannot have lost all announcements of a row.
     pub(crate) fn handle_peer_connected(&mut self, context: &mut Context, peer: NodeId) {
         if !context.links.get_cell_peers().contains(&peer) {
             return;
@@ -300,6 +378,7 @@ impl Catalog {
     }
 
     pub(crate) fn handle_peer_disconnected(&mut self, context: &mut Context, peer: NodeId) {
+        self.confirmations.handle_peer_disconnected(context, peer);
         for step_id in Vec::from_iter(self.pass.iter().flat_map(Pass::list_step_ids)) {
             self.record_answer(context, step_id, peer, None);
         }
@@ -308,6 +387,22 @@ impl Catalog {
 
 /// The table.
 impl Catalog {
+    /// The scan finds the rows from before its start, and a rebuild needs no task for them.
+    fn report_new_rows(&mut self, context: &mut Context, rows: Vec<Row>) {
+        if self.has_scanned {
+            report_rows(context, rows);
+        }
+    }
+
+    /// A rebuild has yet to restore the entries that the handover would take as lost.
+    fn advance_handover(&mut self, context: &mut Context) {
+        self.handover.update_selection(context);
+        if self.has_scanned && self.handover.is_slice_due() {
+            self.start_write(context);
+            self.handover.start_slice(context);
+        }
+    }
+
     fn queue_row(&mut self, row: Row) {
         if self.unwritten.len() < MAX_UNWRITTEN_ROWS {
             self.unwritten.push(row);
@@ -317,10 +412,19 @@ impl Catalog {
     }
 
     fn write_rows(&mut self, context: &mut Context) {
-        if !self.unwritten.is_empty() && !std::mem::replace(&mut self.is_writing, true) {
+        if self.write_count == 0 {
+            self.start_write(context);
+        }
+    }
+
+    /// Jobs run in order, so each later one sees the queued rows, unless `needs_scan` reports a failure.
+    fn start_write(&mut self, context: &mut Context) {
+        if !self.unwritten.is_empty() {
+            self.write_count += 1;
             let rows = std::mem::take(&mut self.unwritten);
             start_table_job(context, move |mut table| {
-                CatalogResult::Written(table.raise_rows(rows).is_some())
+                table.raise_rows(rows);
+                CatalogResult::Written
             });
         }
     }
@@ -432,10 +536,9 @@ impl Catalog {
         if let Some(start) = self.scan_start {
             let id = self.create_id(context);
             let (keys, limit) = (OwnKeys::take_snapshot(context), context.limits.catalog_page_rows);
-            let rows = std::mem::take(&mut self.unwritten);
+            self.start_write(context);
             self.awaited_jobs.insert(id);
             return start_table_job(context, move |mut table| {
-                let _ = table.raise_rows(rows);
                 CatalogResult::Scanned(id, keys.scan_slice(&mut table, start, 8 * limit))
             });
         }
@@ -451,6 +554,9 @@ impl Catalog {
     fn start_steps(&mut self, context: &mut Context, voters: Arc<Voters>) {
         for _ in 0..context.throttle_rate(ROUND_STEPS_PER_PAUSE) {
             let step_id = self.create_id(context);
+            if self.pass.is_none() {
+                self.is_pass_urgent = std::mem::take(&mut self.has_missed_announcements);
+            }
             let pass = self.pass.get_or_insert_with(Pass::new);
             // The end of an open step or of a job continues the pass.
             if pass.start_step(context, step_id, &voters).is_none() || !self.can_start_work(context)
@@ -531,6 +637,7 @@ impl Catalog {
         let is_urgent = self.pass.as_ref().is_some_and(|pass| pass.was_step_needless)
             || self.is_round_pass()
             || self.is_behind
+            || self.is_pass_urgent
             || self.has_missed_announcements;
         let delay = if is_urgent { URGENT_STEP_DELAY } else { BACKGROUND_STEP_DELAY };
         let is_deferred = can_defer_work(context) && !context.has_spare_cores();
@@ -540,7 +647,7 @@ impl Catalog {
     fn finish_pass(&mut self, context: &mut Context) {
         self.pass = None;
         self.unchecked_layouts.clear();
-        (self.is_behind, self.has_missed_announcements) = (false, false);
+        self.is_behind = false;
         context.catalog.awaited_since = None;
         set_round_finished(context, true);
         // A peer that has just connected can have missed this pass.

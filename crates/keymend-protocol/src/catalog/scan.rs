@@ -18,8 +18,6 @@ pub(super) struct OwnKeys {
 pub(crate) struct ScannedSlice {
     /// The rows that [`OwnKeys::may_lack_version`] selects.
     pub(super) rows: Vec<Row>,
-    /// Whether the rows of the own entries are stored.
-    pub(super) is_stored: bool,
     /// Where the next slice starts, if there is one.
     pub(super) next: Option<KeyId>,
 }
@@ -61,8 +59,8 @@ impl OwnKeys {
         let own_rows = entries.filter_map(|(_, entry)| Row::from_entry(entry));
         // A full disk must not keep the node from finding the shares that it lacks.
         let unstored = own_rows.filter(|row| rows.binary_search(row).is_err());
-        let is_stored = table.raise_rows(unstored).is_some();
+        table.raise_rows(unstored);
         rows.retain(|row| is_in_slice(&row.key_id) && self.may_lack_version(row));
-        Some(ScannedSlice { rows, next, is_stored })
+        Some(ScannedSlice { rows, next })
     }
 }

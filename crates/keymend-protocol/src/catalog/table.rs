@@ -14,7 +14,7 @@ use crate::{Completion, Context, KeyId};
 /// Summaries are stored down to this depth, where 10 million rows give 153 per prefix.
 const STORED_DEPTH: u8 = 4;
 
-/// The highest row of each key. A crash may undo the latest writes, and a driver may drop damaged
+/// The highest row of each key. A crash may undo unsynced writes, and a driver may drop damaged
 /// rows, because the cell has the same ones. Each method returns `None` if the store fails.
 pub trait CatalogStore {
     /// Returns the first `limit` rows in `range`.
@@ -23,6 +23,9 @@ pub trait CatalogStore {
     /// Stores each of `rows` that is above the stored row of its key, and returns their number.
     /// Their key IDs are strictly ascending.
     fn raise_rows(&mut self, rows: Vec<Row>) -> Option<usize>;
+
+    /// Makes all stored rows durable.
+    fn sync_rows(&mut self) -> Option<()>;
 
     /// Returns [`SummaryTree::get_children`] for all rows.
     fn get_summaries(&mut self, parent: Prefix) -> Option<[Summary; CHILD_COUNT]>;
@@ -88,6 +91,10 @@ impl CatalogStore for MemoryCatalog {
         Some(rows.len())
     }
 
+    fn sync_rows(&mut self) -> Option<()> {
+        Some(())
+    }
+
     fn get_summaries(&mut self, parent: Prefix) -> Option<[Summary; CHILD_COUNT]> {
         Some(self.summaries.get_children(parent))
     }
@@ -99,8 +106,48 @@ pub struct CatalogJob(Box<dyn FnOnce(CatalogTable<'_>) -> CatalogResult + Send>)
 impl CatalogJob {
     /// Performs the work. The result is for [`crate::Node::handle_completion`].
     pub fn run(self, store: &mut dyn CatalogStore) -> Completion {
-        let result = JobResult::Catalog(Box::new((self.0)(CatalogTable(store))));
+        let mut store = ObservedStore { store, has_failed: false };
+        let result = Box::new((self.0)(CatalogTable(&mut store)));
+        let result = JobResult::Catalog(match store.has_failed {
+            true => Box::new(CatalogResult::StoreFailed(result)),
+            false => result,
+        });
         Completion { result: Box::new(result), peer: None }
+    }
+}
+
+/// Notes the failures of a job's operations, so that no job can drop one.
+struct ObservedStore<'a> {
+    store: &'a mut dyn CatalogStore,
+    has_failed: bool,
+}
+
+impl ObservedStore<'_> {
+    fn run_operation<T>(
+        &mut self,
+        operation: impl FnOnce(&mut dyn CatalogStore) -> Option<T>,
+    ) -> Option<T> {
+        let result = operation(self.store);
+        self.has_failed |= result.is_none();
+        result
+    }
+}
+
+impl CatalogStore for ObservedStore<'_> {
+    fn read_rows(&mut self, range: RangeInclusive<KeyId>, limit: usize) -> Option<Vec<Row>> {
+        self.run_operation(|store| store.read_rows(range, limit))
+    }
+
+    fn raise_rows(&mut self, rows: Vec<Row>) -> Option<usize> {
+        self.run_operation(|store| store.raise_rows(rows))
+    }
+
+    fn sync_rows(&mut self) -> Option<()> {
+        self.run_operation(|store| store.sync_rows())
+    }
+
+    fn get_summaries(&mut self, parent: Prefix) -> Option<[Summary; CHILD_COUNT]> {
+        self.run_operation(|store| store.get_summaries(parent))
     }
 }
 
@@ -154,6 +201,12 @@ impl CatalogTable<'_> {
         rows.dedup_by_key(|row| row.key_id);
         rows.reverse();
         self.0.raise_rows(rows)
+    }
+
+    /// Like [`Self::raise_rows`], and syncs. An equal row from an earlier write can be unsynced too.
+    pub(super) fn store_rows_durably(&mut self, rows: impl IntoIterator<Item = Row>) -> Option<()> {
+        self.raise_rows(rows)?;
+        self.0.sync_rows()
     }
 }
 

@@ -8,7 +8,9 @@ use keymend_crypto::HOLDER_COUNT;
 use super::decide::{StoreOutcome, decide_store_outcome, has_common_rival};
 use super::holder::get_settle_claim;
 use super::{Acknowledgement, SettleMessage, Step};
-use crate::api::{ErrorCode, RequestError, Response, WaitList, WaitReason};
+use crate::api::{ErrorCode, RequestError, WaitList, WaitReason};
+use crate::catalog::SettledRequest;
+use crate::event::Event;
 use crate::flow::RequestStamp;
 use crate::key::{
     Certificate, CertificateCheck, CertifiedRecord, Claim, Endorsement, KeyEntry, KeyRecord, Stage,
@@ -334,7 +336,11 @@ impl Lifecycle {
         id: (KeyId, VersionId),
         result: Result<CertifiedRecord, RequestError>,
     ) {
-        let Some(Settlement { waiters, .. }) = self.settlements.driven.remove(&id) else { return };
+        let Some(Settlement { waiters, acknowledgements, .. }) =
+            self.settlements.driven.remove(&id)
+        else {
+            return;
+        };
         if let Some(stamp) = waiters.dealing_stamp.filter(|_| result.is_ok()) {
             let now = context.get_now();
             self.dealings.window.record_answer(
@@ -344,11 +350,18 @@ impl Lifecycle {
                 [Duration::ZERO, now - stamp.sent_at],
             );
         }
-        for requester in waiters.requesters {
-            let response = result
-                .clone()
-                .map(|key| Response::Key(health::describe_key(context, reconciler, key)));
-            context.send_response(requester, response);
+        match (result, waiters.requesters) {
+            (Ok(certified), requesters) if !requesters.is_empty() => {
+                let answers = certified.record.holders.into_iter().zip(acknowledgements);
+                let witnesses = answers.filter_map(|(id, answer)| answer.map(|_| id)).collect();
+                let key = health::describe_key(context, reconciler, certified);
+                let request = SettledRequest { requesters, key, witnesses };
+                context.emit_event(Event::RequestSettled(Box::new(request)));
+            }
+            (Ok(_), _) => {}
+            (Err(error), requesters) => {
+                requesters.into_iter().for_each(|id| context.send_response(id, Err(error.clone())))
+            }
         }
         for holder in waiters.departing_holders {
             context.send_message(holder, ReconcileMessage::Changed(id.0));

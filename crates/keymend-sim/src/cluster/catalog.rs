@@ -1,4 +1,4 @@
-//! The catalog's store: its jobs run in order, and a crash undoes the writes of the last second.
+//! The catalog's store: its jobs run in order, and a crash undoes the unsynced writes of the last second.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -20,6 +20,8 @@ pub(super) struct CatalogQueue {
     pub(super) jobs: VecDeque<CatalogJob>,
     /// When the latest writes are synced, and the rows before them.
     unsynced: Option<(Duration, MemoryCatalog)>,
+    /// Whether the next read of summaries fails and drops all rows.
+    is_damaged: bool,
 }
 
 struct SimulatedStore<'a> {
@@ -27,6 +29,7 @@ struct SimulatedStore<'a> {
     unsynced: &'a mut Option<(Duration, MemoryCatalog)>,
     now: Duration,
     is_disk_full: bool,
+    is_damaged: &'a mut bool,
 }
 
 impl CatalogStore for SimulatedStore<'_> {
@@ -44,7 +47,16 @@ impl CatalogStore for SimulatedStore<'_> {
         (!self.is_disk_full).then(|| self.rows.raise_rows(rows))?
     }
 
+    fn sync_rows(&mut self) -> Option<()> {
+        *self.unsynced = None;
+        Some(())
+    }
+
     fn get_summaries(&mut self, parent: Prefix) -> Option<[Summary; CHILD_COUNT]> {
+        if std::mem::take(self.is_damaged) {
+            self.rows.clear();
+            return None;
+        }
         self.rows.get_summaries(parent)
     }
 }
@@ -62,6 +74,13 @@ impl Cluster {
         self.get_disk(node_id).catalog.find_row(&key_id).copied()
     }
 
+    /// Makes the running process of `node_id` find its catalog damaged in the next pass.
+    pub fn damage_catalog(&mut self, node_id: NodeId) {
+        let process_id = self.machines[self.get_machine_id(node_id).0].process_id;
+        let process = process_id.and_then(|id| self.processes[id.0].as_deref_mut());
+        process.expect("node_id is running").catalog.is_damaged = true;
+    }
+
     pub(super) fn run_catalog_job(&mut self, process_id: ProcessId) {
         let now = self.get_time();
         let Some(process) = self.processes[process_id.0].as_deref_mut() else { return };
@@ -72,6 +91,7 @@ impl Cluster {
             unsynced: &mut process.catalog.unsynced,
             now,
             is_disk_full: machine.is_disk_full,
+            is_damaged: &mut process.catalog.is_damaged,
         });
         self.drive_process(process_id, |node| node.handle_completion(completion));
     }

@@ -62,6 +62,7 @@ pub(super) struct Network {
     /// (sender, recipient)
     pub(super) blocked: BTreeSet<(MachineId, MachineId)>,
     pub(super) interfaces: BTreeMap<NodeId, Interface>,
+    peer_formats: BTreeMap<NodeId, u8>,
     are_dials_blocked: bool,
     are_new_connections_silent: bool,
     hook: Option<FrameHook>,
@@ -183,6 +184,11 @@ impl Cluster {
             + self.get_outbound_faults(sender).delay
     }
 
+    /// Limits the peer format of the new links of `node_id`, as an earlier release does.
+    pub fn set_peer_format(&mut self, node_id: NodeId, format: u8) {
+        self.network.peer_formats.insert(node_id, format);
+    }
+
     /// Sets whether new connections fail, as behind a stateful firewall. Established ones still work.
     pub fn set_dials_blocked(&mut self, are_blocked: bool) {
         self.network.are_dials_blocked = are_blocked;
@@ -247,7 +253,9 @@ impl Cluster {
             public_key: self.machines[far.machine_id.0].disk.identity.get_public_key(),
             secret: near.secret.into(),
             dialed: link_id.0.is_multiple_of(2).then_some(far.node_id),
-            format: *PEER_FORMATS.end(),
+            format: ([near.node_id, far.node_id].iter())
+                .filter_map(|node_id| self.network.peer_formats.get(node_id).copied())
+                .fold(*PEER_FORMATS.end(), u8::min),
         };
         self.drive_process(process_id, |node| node.handle_link_opened(link_id, info));
     }

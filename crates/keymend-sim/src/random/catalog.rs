@@ -31,6 +31,8 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(150);
 pub(super) fn falsify_catalog_message(rng: &mut impl Rng, message: &mut CatalogMessage) {
     match message {
         CatalogMessage::Announcement(rows)
+        | CatalogMessage::AttestationRequest(rows)
+        | CatalogMessage::Acknowledgement(rows)
         | CatalogMessage::Response(_, CatalogAnswer::Rows(rows)) => match rng.random_range(0..3) {
             0 => rows.clear(),
             1 => rows.iter_mut().for_each(|row| row.rank.1 = u64::MAX),
@@ -41,7 +43,12 @@ pub(super) fn falsify_catalog_message(rng: &mut impl Rng, message: &mut CatalogM
             summaries.fill(Summary { row_count, hash_sum: row_count.into() })
         }
         CatalogMessage::Response(_, answer) => *answer = CatalogAnswer::Rows(Vec::new()),
-        CatalogMessage::Request(..) => {}
+        CatalogMessage::Attestation(rows) => match rng.random_range(0..3) {
+            0 => rows.clear(),
+            1 => rows.iter_mut().for_each(|(row, _)| row.rank.1 = u64::MAX),
+            _ => rows.iter_mut().for_each(|(row, _)| row.key_id.0[39] ^= 1),
+        },
+        CatalogMessage::Request(..) | CatalogMessage::SkippedAnnouncements => {}
     }
 }
 

@@ -17,6 +17,8 @@ use crate::regressions::swap_cells;
 use crate::retirement::{can_retire, list_blockers_without};
 use crate::support::*;
 
+mod confirmation;
+mod handover;
 mod replication;
 
 /// Exceeds an announcement's delay and a sync.

@@ -918,10 +918,10 @@ fn four_restored_holders_with_blocked_repairs_deny_no_key() {
     assert_eq!(read_beside_four_restored_holders(3 * SECOND), Err(ErrorCode::KeyUnrecoverable));
 }
 
-/// The limit of K1: the other nodes have yet to sync the row when they are all killed.
+/// K1: the other nodes have synced the row before the creation's answer.
 #[test]
-fn four_restored_holders_deny_a_key_whose_row_has_not_spread() {
-    assert_eq!(read_beside_four_restored_holders(SECOND), Err(ErrorCode::KeyNotFound));
+fn four_restored_holders_deny_no_key_that_was_just_confirmed() {
+    assert_eq!(read_beside_four_restored_holders(SECOND), Err(ErrorCode::KeyUnrecoverable));
 }
 
 /// K4: the replacement inherits an outdated inventory, and finds the key by its row.

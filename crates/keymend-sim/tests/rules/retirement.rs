@@ -82,9 +82,14 @@ fn partly_erased_key_permits_the_retirement_of_a_dead_holder() {
 /// T8: every key that a running node knows has moved, whether or not the silent node has another.
 #[test]
 fn moved_keys_do_not_show_that_a_silent_holder_has_no_other_key() {
-    let (mut cluster, _, hidden_id, holders @ [.., silent]) = start_with_key(12);
+    let mut cluster = Cluster::with_node_count(12);
+    // K1: the key's row would show it.
+    drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Catalog(_)));
+    let record = cluster.create_key(Scheme::Ed25519).record;
+    let (hidden_id, holders @ [.., silent]) = (record.key_id, record.holders);
     cluster.crash_node(silent);
     holders[..4].iter().for_each(|holder| cluster.replace_node(*holder));
+    cluster.clear_frame_hook();
     cluster.change_layout(&[], &[silent]);
     cluster.run_for(30 * SECOND);
     for node_id in cluster.list_running_nodes() {

@@ -2,7 +2,7 @@
 //!
 //! Key IDs are random, so a B-tree writes one page per row. Here a new row is appended to the log
 //! `catalog` and kept in memory, until its [`Shard`] is rewritten. Any subset of the rows is a valid
-//! catalog, so a damaged file costs only its own rows, which the cell supplies again.
+//! catalog, so a damaged block costs only its own rows, which the cell supplies again.
 
 use std::fs;
 use std::io;
@@ -59,7 +59,9 @@ impl CatalogFiles {
         };
         files.check_device()?;
         for index in 0..SHARD_COUNT {
-            skip_damage(files.access_shard(index, Shard::load_file))?;
+            // An `EIO` can be transient, and the file's rows are lost without its footer.
+            let load_file = |shard: &mut Shard| shard.load_file().or_else(|_| shard.load_file());
+            skip_damage(files.access_shard(index, load_file))?;
         }
         skip_damage(files.replay_log())?;
         // The previous process can have left a torn or unsynced end. A full disk still allows reads.
@@ -99,15 +101,6 @@ impl CatalogFiles {
             self.inserted_count += 1;
             skip_damage(self.access_shard(get_shard_index(&row.key_id), insert_row))
         })
-    }
-
-    /// Makes all rows durable.
-    pub fn sync_rows(&mut self) {
-        let has_unsynced_rows = std::mem::take(&mut self.has_unsynced_rows);
-        if self.log.as_ref().is_none_or(|log| has_unsynced_rows && log.sync_writes().is_err()) {
-            let result = self.rewrite_log();
-            self.record_result(result);
-        }
     }
 
     /// D2: returns a file that another process has removed, replaced or modified, if there is one.
@@ -197,18 +190,19 @@ impl CatalogFiles {
         self.access_shard(index, Shard::rewrite_file)
     }
 
-    /// Runs `operation`. A misread row would report a key as lost, so damage empties the shard.
+    /// Runs `operation`. After damage, the shard keeps the rows that a second read verifies.
     fn access_shard<T>(
         &mut self,
         index: usize,
         operation: impl FnOnce(&mut Shard) -> io::Result<T>,
     ) -> io::Result<T> {
-        let shard = &mut self.shards[index];
-        operation(shard).inspect_err(|error| {
+        operation(&mut self.shards[index]).inspect_err(|error| {
             if is_damage(error) {
-                let (path, removal) = (shard.path.clone(), fs::remove_file(&shard.path));
-                tracing::warn!(?path, %error, ?removal, "replacing a damaged file from the cell");
-                *shard = Shard::new(path);
+                self.shards[index] = self.shards[index].salvage_rows();
+                let row_count = self.shards[index].count_recent_rows();
+                let rewrite = self.check_device().and_then(|()| self.shards[index].rewrite_file());
+                let path = &self.shards[index].path;
+                tracing::warn!(?path, %error, row_count, ?rewrite, "replacing a damaged file from its intact rows and the cell");
             }
         })
     }
@@ -245,6 +239,19 @@ impl CatalogStore for CatalogFiles {
 
     fn raise_rows(&mut self, rows: Vec<Row>) -> Option<usize> {
         let result = self.try_raise_rows(rows);
+        self.record_result(result)
+    }
+
+    fn sync_rows(&mut self) -> Option<()> {
+        // A changed file stays, so that `find_changed_file` reports it.
+        if self.log.as_ref().is_some_and(AppendableFile::has_changed) {
+            return None;
+        }
+        let has_unsynced_rows = std::mem::take(&mut self.has_unsynced_rows);
+        if self.log.as_ref().is_some_and(|log| !has_unsynced_rows || log.sync_writes().is_ok()) {
+            return Some(());
+        }
+        let result = self.rewrite_log();
         self.record_result(result)
     }
 

@@ -1,5 +1,6 @@
 //! Reads the B-tree that was the file `catalog` before the log. Only it has the rows of lost keys.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -16,6 +17,15 @@ pub(super) const REDB_MAGIC: &[u8] = b"redb\x1a\n\xa9\r\n";
 const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("items");
 const CACHE_BYTES: usize = 1 << 20;
 const BATCH_ROWS: usize = 4096;
+
+thread_local! {
+    static IS_IMPORTING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Returns whether this thread is in [`import_rows`], which catches the panic that a damaged file causes.
+pub(crate) fn is_importing_rows() -> bool {
+    IS_IMPORTING.get()
+}
 
 /// Passes the rows of the database at `path` to `insert_rows`, up to the first damage.
 pub(super) fn import_rows(
@@ -39,7 +49,10 @@ pub(super) fn import_rows(
         }
         Ok(insert_rows(rows)?)
     };
-    match catch_unwind(AssertUnwindSafe(read_database)) {
+    IS_IMPORTING.set(true);
+    let result = catch_unwind(AssertUnwindSafe(read_database));
+    IS_IMPORTING.set(false);
+    match result {
         Ok(Ok(())) => Ok(()),
         Ok(Err(redb::Error::Io(error))) if error.kind() != io::ErrorKind::UnexpectedEof => {
             Err(error)

@@ -70,6 +70,20 @@ impl Shard {
         Ok(())
     }
 
+    /// Returns a shard without a file, whose recent rows are all that this one can still read.
+    pub fn salvage_rows(&mut self) -> Self {
+        let mut rows = BTreeMap::new();
+        for position in 0..self.index.len() {
+            if let Ok(Some(block)) = self.read_block(position) {
+                rows.extend(block.list_rows(&KeyId::MIN).map(|row| (row.key_id, row)));
+            }
+        }
+        rows.extend(self.list_recent_rows(KeyId::MIN..=KeyId::MAX).map(|row| (row.key_id, row)));
+        let mut shard = Self::new(self.path.clone());
+        rows.into_values().for_each(|row| shard.insert_row(row, None));
+        shard
+    }
+
     pub fn has_changed_file(&self) -> bool {
         self.file.as_ref().is_some_and(AppendableFile::has_changed)
     }
@@ -153,6 +167,8 @@ impl Shard {
         index: &mut Vec<BlockLocation>,
     ) -> io::Result<()> {
         const SLICE_ROWS: usize = 32 * MAX_BLOCK_ROWS;
+        // An `EIO` of the new file is no damage of the old one.
+        let mut write_bytes = |bytes: &[u8]| writer.write_all(bytes).map_err(io::Error::other);
         let (mut start, mut offset) = (Some(KeyId::MIN), 0);
         while let Some(first) = start {
             let mut rows = self.read_rows(first..=KeyId::MAX, SLICE_ROWS + 1)?;
@@ -160,15 +176,15 @@ impl Shard {
             rows.truncate(SLICE_ROWS);
             for rows in rows.chunks(MAX_BLOCK_ROWS) {
                 let frame = encode_frame(&Block::from_rows(rows));
-                writer.write_all(&frame)?;
+                write_bytes(&frame)?;
                 let last_key_id = rows[rows.len() - 1].key_id;
                 index.push(BlockLocation { last_key_id, offset, length: frame.len() });
                 offset += frame.len() as u64;
             }
         }
         let footer = Footer { file_name: self.get_file_name(), index, summaries: &self.summaries };
-        writer.write_all(&encode_frame(&footer))?;
-        writer.write_all(&offset.to_le_bytes())
+        write_bytes(&encode_frame(&footer))?;
+        write_bytes(&offset.to_le_bytes())
     }
 
     fn get_file_name(&self) -> String {

@@ -46,6 +46,22 @@ fn write_rows(directory: &Path, rows: &[Row]) -> CatalogFiles {
     files
 }
 
+fn write_redb_file(path: &Path, rows: &[Row]) {
+    let database = redb::Database::create(path).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let definition = redb::TableDefinition::<&[u8], &[u8]>::new("items");
+    let mut table = transaction.open_table(definition).unwrap();
+    for row in rows {
+        let key = [&b"r"[..], &row.key_id.0].concat();
+        let mut value = encode_value(&(row.rank, row.namespace));
+        value.extend(hash_parts::<4>("keymend/7/catalog-item", &[&key, &value]));
+        table.insert(&key[..], &value[..]).unwrap();
+    }
+    table.insert(&b"s summary"[..], &b""[..]).unwrap();
+    drop(table);
+    transaction.commit().unwrap();
+}
+
 #[test]
 fn files_equal_a_catalog_in_memory_across_rewrites_and_restarts() {
     let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
@@ -113,6 +129,39 @@ fn damaged_file_loses_only_its_own_rows_and_is_usable_again() {
     }
 }
 
+#[test]
+fn damaged_block_loses_no_other_block_and_no_recent_row() {
+    let (directory, rows) = (tempfile::tempdir().unwrap(), create_rows(901));
+    drop(write_rows(directory.path(), &rows[1..]));
+    let path = directory.path().join("catalog-00");
+    let mut content = fs::read(&path).unwrap();
+    let key_id = rows[200].key_id;
+    let offset = content.windows(key_id.0.len()).position(|bytes| bytes == key_id.0).unwrap();
+    content[offset] ^= 1;
+    fs::write(&path, content).unwrap();
+    let mut files = open_files(directory.path(), 1000);
+    assert_eq!(files.raise_rows(vec![rows[0]]), Some(1));
+    assert_eq!(files.read_rows(ALL_KEYS, usize::MAX), None);
+    let expected =
+        [&rows[..=block::MAX_BLOCK_ROWS], &rows[2 * block::MAX_BLOCK_ROWS + 1..]].concat();
+    for mut files in [files, open_files(directory.path(), 1000)] {
+        assert!(files.read_rows(ALL_KEYS, usize::MAX).unwrap() == expected);
+    }
+}
+
+#[test]
+fn only_a_panic_of_the_redb_import_is_recoverable() {
+    let (directory, rows) = (tempfile::tempdir().unwrap(), create_rows(1));
+    let path = directory.path().join("catalog");
+    write_redb_file(&path, &rows);
+    let insert_rows = |_| {
+        assert!(is_importing_rows());
+        Ok(())
+    };
+    redb_import::import_rows(&path, insert_rows).unwrap();
+    assert!(!is_importing_rows());
+}
+
 /// D2
 #[test]
 fn removed_files_are_written_again_with_all_rows() {
@@ -147,20 +196,7 @@ fn failed_write_leaves_the_rows_readable() {
 fn rows_of_a_redb_file_are_imported() {
     let (directory, rows) = (tempfile::tempdir().unwrap(), create_rows(5000));
     let path = directory.path().join("catalog");
-    let database = redb::Database::create(&path).unwrap();
-    let transaction = database.begin_write().unwrap();
-    let definition = redb::TableDefinition::<&[u8], &[u8]>::new("items");
-    let mut table = transaction.open_table(definition).unwrap();
-    for row in &rows {
-        let key = [&b"r"[..], &row.key_id.0].concat();
-        let mut value = encode_value(&(row.rank, row.namespace));
-        value.extend(hash_parts::<4>("keymend/7/catalog-item", &[&key, &value]));
-        table.insert(&key[..], &value[..]).unwrap();
-    }
-    table.insert(&b"s summary"[..], &b""[..]).unwrap();
-    drop(table);
-    transaction.commit().unwrap();
-    drop(database);
+    write_redb_file(&path, &rows);
     let content = fs::read(&path).unwrap();
     for _ in 0..2 {
         let found = open_files(directory.path(), 100).read_rows(ALL_KEYS, usize::MAX);

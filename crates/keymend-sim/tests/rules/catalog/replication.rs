@@ -38,7 +38,7 @@ fn invent_unassigned_rows(cluster: &mut Cluster, row_count: u32) -> Vec<Row> {
 }
 
 /// Restarts `node_id` with `rows` in its catalog, which it then reports like any other.
-fn plant_rows(cluster: &mut Cluster, node_id: NodeId, rows: &[Row]) {
+pub(super) fn plant_rows(cluster: &mut Cluster, node_id: NodeId, rows: &[Row]) {
     let mut disk = cluster.snapshot_disk(node_id);
     CatalogTable(&mut disk.catalog).raise_rows(rows.iter().copied());
     cluster.restore_disk(node_id, &disk);
@@ -85,6 +85,25 @@ fn row_needs_equal_announcements_of_three_of_its_holders() {
         None
     );
     assert_eq!(announce_row(&holders[3..4], row), Some(row));
+}
+
+/// K2
+#[test]
+fn row_needs_equal_attestations_of_three_possible_holders_of_its_cell() {
+    let mut cluster = Cluster::with_node_count(12);
+    let (row, recipient) = (invent_row(&mut cluster), NodeId(12));
+    let mut attest_row = |sender_ids: &[u32], row: Row| {
+        for sender_id in sender_ids {
+            let message = CatalogMessage::Attestation(vec![(row, NodeId(1)); 3]);
+            assert!(cluster.inject_message(NodeId(*sender_id), recipient, message));
+        }
+        cluster.run_for(SECOND / 10);
+        cluster.find_row(recipient, row.key_id)
+    };
+    // These nodes are one zone.
+    assert_eq!(attest_row(&[1, 4, 7, 10], row), None);
+    assert_eq!(attest_row(&[2], Row { namespace: "other".parse().unwrap(), ..row }), None);
+    assert_eq!(attest_row(&[2], row), Some(row));
 }
 
 /// Of 5 nodes, 2 are replaced, or 1 is replaced and 1 is down, while a corrupt one invents a row.
@@ -378,14 +397,56 @@ fn holders_write_a_row_again_after_a_full_disk() {
     cluster.run_for(SPREAD_TIME + SECOND / 2);
     let key = cluster.create_key(Scheme::Ed25519);
     cluster.wait_until_settled(&key);
-    for (is_full, row_count) in [(true, 0), (false, 1)] {
+    // The sixth node has the row from before the answer, but one reporter supplies none.
+    for (is_full, row_count) in [(true, 1), (false, 6)] {
         cluster.list_nodes().into_iter().for_each(|id| cluster.set_disk_full(id, is_full));
         cluster.run_for(40 * SECOND);
-        assert_eq!(count_rows(&cluster), [row_count; 6]);
+        assert_eq!(count_rows(&cluster).into_iter().sum::<usize>(), row_count);
     }
 }
 
 /// The corrupt node completes a bare majority for a while, and fills the pass with empty prefixes.
+/// No 3 nodes could report the row.
+#[test]
+fn holders_write_a_row_again_after_a_failed_read() {
+    let (mut cluster, ..) = start_with_key(5);
+    cluster.run_for(SPREAD_TIME);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.damage_catalog(node_id));
+    cluster.wait_until("all rows are lost", |cluster| count_rows(cluster) == [0; 5]);
+    cluster.wait_until("the rows are stored again", |cluster| count_rows(cluster) == [1; 5]);
+}
+
+/// The rows are scattered among many, so a pass of one step per second would take minutes.
+#[test]
+fn node_catches_up_after_a_pause_without_new_links_and_after_a_full_disk() {
+    for is_paused in [true, false] {
+        let mut cluster = Cluster::with_node_count(9);
+        let rows = invent_unassigned_rows(&mut cluster, 5000);
+        cluster.list_nodes().into_iter().for_each(|id| plant_rows(&mut cluster, id, &rows));
+        cluster.run_for(25 * SECOND);
+        let (node_id, layout) =
+            (NodeId(9), cluster.get_cluster_state().get_newest_layout().cloned().unwrap());
+        let requests = std::iter::repeat_with(|| cluster.create_key_request(Scheme::Ed25519));
+        let requests = Vec::from_iter(
+            requests.filter(|request| !layout.is_holder(request.derive_seed(), node_id)).take(30),
+        );
+        cluster.set_disk_full(node_id, !is_paused);
+        if is_paused {
+            cluster.pause_node(node_id);
+            cluster.run_for(7 * SECOND / 2);
+        }
+        let handles = Vec::from_iter(
+            requests.into_iter().map(|request| cluster.send_request(NodeId(1), request)),
+        );
+        handles.into_iter().for_each(|handle| drop(cluster.wait_for_reply(handle).result.unwrap()));
+        cluster.run_for(3 * SECOND / 2);
+        cluster.set_disk_full(node_id, false);
+        cluster.resume_all_machines();
+        cluster.run_for(if is_paused { 4 * SECOND } else { 22 * SECOND });
+        assert_eq!(count_rows(&cluster), [5030; 9], "is_paused {is_paused}");
+    }
+}
+
 #[test]
 fn false_counts_delay_no_later_row() {
     let mut cluster = Cluster::with_node_count(6);
