@@ -4,7 +4,10 @@
 
 **Cause.** A missing `index.json` was read as an empty one, for the sake of the archives of 0.2.0-alpha.2.
 
-**Fix.** It is a gap if the archive's `cluster.json` has a log, which only releases that also write an index produce. The next export writes it again.
+**Fix.** It is a gap if the archive's `cluster.json` has a log, which only releases that also write an index produce. The next complete export writes it again.
+
+**The first fix was incomplete.** A second model tester cleared the gap with an export that failed for every key, because each export saved an index. An archive that has keys and
+no index now gets one only from an export without a failure, by a client that may export all its namespaces.
 
 **Rejected.** A marker in `archive.json`, as the tester proposed, would have left every archive of 0.2.0-alpha.4 unprotected.
 

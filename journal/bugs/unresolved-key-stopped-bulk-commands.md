@@ -14,4 +14,10 @@ The schedule's first pass never ended. `backup status` printed no count. A model
 a key of that seed, and only a restore was exempt. K5 promises the import of that key ID too. A holder now coordinates it once it has found the key unrecoverable.
 The recipients' checks are unchanged. If the lost key had been refreshed, the holders then deal a version above its row (K6).
 
-Tests: `lost_keys::imports_continue_beside_a_key_that_only_the_catalog_knows`, `lost_keys::bulk_commands_finish_beside_a_key_that_only_the_catalog_knows`.
+**The first fix caused a bug**, which a second model tester found. The public key of a lost, named and disabled key could be imported under another name, and signed.
+We had assumed that the holders' answers make an unresolved key harmless, but its public key stays unknown. An import of new keys is now refused while an unresolved key may be restricted,
+unless the manifests of the earlier imports account for it. The lost keys themselves can always be imported again.
+That tester also found that a restore from another cluster gave a key the name of an unresolved one, which the holders refused. Such a name now counts as taken.
+
+Tests: `lost_keys::disabled_unresolved_key_is_not_imported_under_another_name`, `lost_keys::archived_key_arrives_without_the_name_of_an_unresolved_key`,
+`lost_keys::imports_continue_beside_a_key_that_only_the_catalog_knows`, `lost_keys::bulk_commands_finish_beside_a_key_that_only_the_catalog_knows`.

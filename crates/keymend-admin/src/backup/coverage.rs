@@ -202,6 +202,11 @@ impl Coverage {
         self.lost_segments.into_iter().chain(readable).collect()
     }
 
+    /// Returns whether the archive has keys, and nothing shows which ones it has lost.
+    pub fn lacks_index(&self) -> bool {
+        self.index_error.is_some() && !self.segments.is_empty()
+    }
+
     /// Returns each key whose certificate verifies, with its namespace.
     pub fn list_keys(&self) -> impl Iterator<Item = (KeyId, Namespace)> {
         self.ratings.iter().map(|rating| {

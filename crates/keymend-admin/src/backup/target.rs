@@ -104,12 +104,13 @@ impl<'a> TargetFinder<'a> {
         inventory: &'a Inventory,
     ) -> Self {
         let with_status = state.get_key_statuses().keys();
+        let key_ids = &inventory.key_ids | &inventory.unresolved_ids;
         Self {
             state,
             is_own_cluster: old_state.get_cluster_id() == state.get_cluster_id(),
             inventory,
-            known_key_ids: &list_recorded_key_ids(state) | &inventory.key_ids,
-            reserving_key_ids: with_status.chain(&inventory.key_ids).copied().collect(),
+            known_key_ids: &list_recorded_key_ids(state) | &key_ids,
+            reserving_key_ids: with_status.chain(&key_ids).copied().collect(),
             target_ids: BTreeSet::new(),
             carried_destruction_ids: state.list_carried_destructions().map(|(id, _)| id).collect(),
             default_layouts: DefaultLayouts::new(state),

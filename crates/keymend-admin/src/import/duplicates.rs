@@ -123,7 +123,39 @@ impl<'a> EarlierImports<'a> {
                 format_list(revivals)
             ));
         }
+        self.check_unresolved_keys(state, entries, inventory)?;
         self.check_open_imports(state, inventory)
+    }
+
+    /// P10: only a manifest shows the public key of an unresolved key with a name. Under another name,
+    /// it would sign without that key's restrictions.
+    fn check_unresolved_keys(
+        &self,
+        state: &ClusterState,
+        entries: &[ImportEntry],
+        inventory: &Inventory,
+    ) -> Result<()> {
+        let entry_ids = BTreeSet::from_iter(entries.iter().map(|entry| entry.key_id));
+        let has_new_key = !(&entry_ids - &inventory.key_ids).is_subset(&inventory.unresolved_ids);
+        let compared_ids = BTreeSet::from_iter(self.key_ids.values().chain(&entry_ids));
+        let may_be_restricted = |key_id: &&KeyId| {
+            let mut namespaces = self.unknown.iter().flat_map(|import| &import.namespaces);
+            !compared_ids.contains(key_id)
+                && state.get_key_status(key_id) != KeyStatus::Destroyed
+                && namespaces.any(|namespace| {
+                    !state.can_key_sign(key_id, *namespace)
+                        || state.list_key_policies(**key_id, *namespace).next().is_some()
+                })
+        };
+        let unseen_ids = inventory.unresolved_ids.difference(&inventory.key_ids);
+        let key_ids = Vec::from_iter(unseen_ids.filter(may_be_restricted));
+        let message = format!(
+            "the unresolved keys {} may have a restriction and a public key of this import; pass \
+             --earlier-manifest for each earlier import, or first restore or destroy those keys",
+            format_list(&key_ids)
+        );
+        ensure!(key_ids.is_empty() || !has_new_key, Refusal::Job(message));
+        Ok(())
     }
 
     fn check_open_imports(&self, state: &ClusterState, inventory: &Inventory) -> Result<()> {

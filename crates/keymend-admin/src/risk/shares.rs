@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use keymend_client::Client;
 use keymend_crypto::identity::PublicKey;
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
-use keymend_types::api::{InspectFilter, KeyReport, KeyState, NodeStatus};
+use keymend_types::api::{InspectFilter, KeyReport, NodeStatus};
 use keymend_types::cluster::{ClusterState, Holders, KeyRisk, Permission};
 use keymend_types::key::{CertifiedRecord, Stage, VersionId};
 use keymend_types::verdict::{Denial, HolderEvidence, KeyEvidence, Verdict, decide_verdict};
@@ -62,10 +62,13 @@ pub async fn assess_share_risk(
         let current = state.get_current_incarnation(status.node_id);
         status.incarnation == current.map(|(incarnation, _)| incarnation.number)
     });
-    let recovered = cluster_status.select_nodes(&unfenced, |status| has_its_shares(status, &state));
-    let intact =
-        cluster_status.select_nodes(&recovered, |status| status.recovery.unrecoverable == 0);
-    let mut excluded = &(&members - &recovered) | fenced;
+    let intact = cluster_status.select_nodes(&unfenced, |status| {
+        has_its_shares(status, &state) && status.recovery.unrecoverable == 0
+    });
+    let compared = cluster_status.select_nodes(&unfenced, |status| {
+        has_its_shares(status, &state) || lacks_only_blocked_shares(status, &state, cluster_status)
+    });
+    let mut excluded = &(&members - &compared) | fenced;
     // A fenced disk can have the last share of a key that none of its other holders knows.
     let informed = cluster_status.select_nodes(&unfenced, |status| status.knows_keys_of(fenced));
     let uninformed = &(&members - &informed) | fenced;
@@ -95,15 +98,44 @@ pub async fn assess_share_risk(
         }
         Ok((keys, candidates.into_keys().collect::<BTreeSet<_>>()))
     };
-    // A recovered node lacks only its unrecoverable keys. If the candidates include all of those, its
-    // other keys need no inspection.
+    let can_return = |answers: &Inspections, node_id: &NodeId| {
+        !answers.contains_key(node_id) && !fenced.contains(node_id) && !state.is_removed(*node_id)
+    };
+    let count_shares = |risk: &mut ShareRisk, keys: &mut BTreeMap<_, KeyShares>, answers| {
+        let answers: &Inspections = &answers;
+        for (node_id, reports) in answers.iter().filter(|(node_id, _)| !fenced.contains(node_id)) {
+            for report in reports {
+                keys.entry(report.key_id).and_modify(|key| key.add_report(*node_id, report));
+            }
+        }
+        for (key_id, shares) in keys {
+            risk.add_key(&state, *key_id, shares, |node_id| can_return(answers, node_id));
+        }
+    };
+    // These nodes can name the keys that they lack, so they count for all others. Their peers' view
+    // of them can lag, so the holders are asked about each such key that is no candidate.
     let incomplete = &doubtful - &excluded;
-    let (candidates, lost_ids) = tokio::join!(
+    let (candidates, unrecovered_ids) = tokio::join!(
         collect_candidates(&excluded),
-        list_unrecoverable_keys(client, &incomplete, is_affected)
+        list_unrecovered_keys(client, &incomplete, is_affected)
     );
     let (mut keys, mut inspected) = candidates?;
-    if !lost_ids.is_ok_and(|key_ids| key_ids.iter().all(|key_id| keys.contains_key(key_id))) {
+    let has_all_candidates = async {
+        let mut other_ids = unrecovered_ids.ok().filter(|_| incomplete.is_subset(&inspected))?;
+        other_ids.retain(|key_id| !keys.contains_key(key_id));
+        let mut other_risk = ShareRisk::default();
+        if !other_ids.is_empty() {
+            let answers = inspect_holders(client, cluster_status, &other_ids, &inspected).await;
+            let answers = answers.ok()?;
+            count_shares(
+                &mut other_risk,
+                &mut collect_settled_keys(&state, &answers, false),
+                answers,
+            );
+        }
+        Some(other_risk.key_ids.is_empty())
+    };
+    if has_all_candidates.await != Some(true) {
         (keys, inspected) = collect_candidates(&doubtful).await?;
     }
     let mut unsynchronized = &members - &(&intact & &inspected);
@@ -131,16 +163,9 @@ pub async fn assess_share_risk(
         return Ok(risk);
     }
 
-    let answers = inspect_holders(client, cluster_status, &keys, &inspected).await?;
-    for (node_id, reports) in answers.iter().filter(|(node_id, _)| !fenced.contains(node_id)) {
-        for report in reports {
-            keys.entry(report.key_id).or_default().add_report(*node_id, report);
-        }
-    }
-    let can_return = |node_id: &NodeId| {
-        !answers.contains_key(node_id) && !fenced.contains(node_id) && !state.is_removed(*node_id)
-    };
-    keys.iter().for_each(|(key_id, shares)| risk.add_key(&state, *key_id, shares, can_return));
+    let key_ids = keys.keys().copied().collect();
+    let answers = inspect_holders(client, cluster_status, &key_ids, &inspected).await?;
+    count_shares(&mut risk, &mut keys, answers);
     Ok(risk)
 }
 
@@ -153,6 +178,21 @@ fn has_its_shares(status: &NodeStatus, state: &ClusterState) -> bool {
     (status.recovery.is_complete && status.has_original_store())
         || (status.recovery.has_settled_shares
             && count_placeable_holders(state, &unheard_peers) < THRESHOLD)
+}
+
+/// Returns whether the node has compared its keys with every peer that answers, and has given up on
+/// those that it lacks.
+fn lacks_only_blocked_shares(
+    status: &NodeStatus,
+    state: &ClusterState,
+    cluster_status: &ClusterStatus,
+) -> bool {
+    let unheard_peers = BTreeSet::from_iter(status.recovery.unheard_peers.iter().copied());
+    let serving_peers = cluster_status.select_nodes(&unheard_peers, can_be_inspected);
+    status.recovery.blocked > 0
+        && status.recovery.pending == 0
+        && serving_peers.is_empty()
+        && count_placeable_holders(state, &unheard_peers) < THRESHOLD
 }
 
 /// Returns whether `node_ids` are a majority of a cell.
@@ -198,39 +238,39 @@ async fn collect_inspections<F: Future<Output = keymend_client::Result<Vec<KeyRe
     if inspections.is_empty() { Err(last_error) } else { Ok(inspections) }
 }
 
-async fn list_unrecoverable_keys(
+async fn list_unrecovered_keys(
     client: &Client,
     node_ids: &BTreeSet<NodeId>,
     is_selected: impl Fn(&KeyReport) -> bool,
-) -> Result<Vec<KeyId>> {
-    let is_lost = |key: &KeyReport| key.state == KeyState::Unrecoverable && is_selected(key);
+) -> Result<BTreeSet<KeyId>> {
     let inspections = node_ids.iter().map(|node_id| {
-        inspect_selected_keys(client, *node_id, &InspectFilter::Unrecovered, None, &is_lost)
+        inspect_selected_keys(client, *node_id, &InspectFilter::Unrecovered, None, &is_selected)
     });
     Ok(try_join_all(inspections).await?.iter().flatten().map(|key| key.key_id).collect())
 }
 
-/// Returns the holders' own reports on `keys`. R7: only the `verified` nodes, which have answered an
+/// Returns the holders' own reports on `key_ids`. R7: only the `verified` nodes, which have answered an
 /// inspection of all their shares, are asked for single keys.
 async fn inspect_holders(
     client: &Client,
     cluster_status: &ClusterStatus,
-    keys: &BTreeMap<KeyId, KeyShares>,
+    key_ids: &BTreeSet<KeyId>,
     verified: &BTreeSet<NodeId>,
 ) -> Result<Inspections> {
     let state = client.get_cluster_state();
-    let holders = keys.keys().flat_map(|key_id| list_possible_holders(&state, *key_id)).collect();
+    let holders =
+        key_ids.iter().flat_map(|key_id| list_possible_holders(&state, *key_id)).collect();
     let inspect_node = async |node_id| {
         let inspect_filter = async |filter| {
-            let is_candidate = |key: &KeyReport| keys.contains_key(&key.key_id);
+            let is_candidate = |key: &KeyReport| key_ids.contains(&key.key_id);
             inspect_selected_keys(client, node_id, &filter, None, is_candidate).await
         };
         let held_count = cluster_status.statuses[&node_id].keys.held;
-        if !verified.contains(&node_id) || keys.len() * KEY_REQUEST_COST > held_count {
+        if !verified.contains(&node_id) || key_ids.len() * KEY_REQUEST_COST > held_count {
             return inspect_filter(InspectFilter::All).await;
         }
         let requests =
-            Vec::from_iter(keys.keys().map(|id| inspect_filter(InspectFilter::Key(*id))));
+            Vec::from_iter(key_ids.iter().map(|id| inspect_filter(InspectFilter::Key(*id))));
         stream::iter(requests).buffered(MAX_KEY_REQUEST_COUNT).try_concat().await
     };
     collect_inspections(cluster_status, &holders, inspect_node).await

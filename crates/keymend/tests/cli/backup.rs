@@ -20,7 +20,7 @@ impl Workspace {
     }
 
     /// Has the custodians 1, 2 and 5 deal the archive in `directory`, which also has their keys.
-    fn deal_archive(&self, directory: &Path) {
+    pub fn deal_archive(&self, directory: &Path) {
         let cluster_id =
             ClusterFile::load(directory.join("archive/cluster.json")).unwrap().cluster_id;
         let files = format!("--archive {}/archive --plan plan", directory.display());
@@ -306,7 +306,7 @@ async fn warning_on_a_full_standard_error_keeps_the_exit_code() {
 async fn archive_without_its_index_is_incomplete_until_the_next_export() {
     const VERIFY: &str = "backup verify --archive archive --recovery-key 1.key";
     let workspace = Workspace::new();
-    let _cluster = workspace.start_cluster(5).await;
+    let cluster = workspace.start_cluster(5).await;
     workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
     for _ in 0..2 {
         workspace.run_command("key create --scheme ed25519");
@@ -316,6 +316,11 @@ async fn archive_without_its_index_is_incomplete_until_the_next_export() {
     fs::remove_file(segment.unwrap().path()).unwrap();
     fs::remove_file(workspace.get_path("archive/index.json")).unwrap();
     workspace.expect_error(1, VERIFY, "index.json is missing");
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.expect_error(4, "backup export --archive archive", "1 keys are not archived");
+    workspace.expect_error(1, VERIFY, "index.json is missing");
+    cluster.restart_node(NodeId(5)).await.unwrap();
+    cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
     assert_eq!(workspace.run_json("backup export --archive archive")["exported_count"], 1);
     workspace.run_command(VERIFY);
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use keymend_api::ClusterFile;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_testbed::LocalCluster;
 use serde_json::Value;
@@ -132,16 +133,65 @@ async fn check_of_a_replacement_downloads_only_the_keys_at_risk() {
     let other = cluster.get_node_ids().into_iter().find(|id| !holders.contains(id)).unwrap();
     let public_key = workspace.run_command("client keygen unused.key");
     let library = workspace.compile_library(BYTE_COUNTER);
-    for (node_id, expected_code, expected_text) in
-        [(other, 0, ""), (holders[4], 1, "leaves 1 keys")]
-    {
-        let approve =
-            format!("node approve {node_id} --public-key {public_key} --fence-running --dry-run");
+    let check_approval = |node_id: NodeId, expected_code, expected_text| {
+        let approve = format!(
+            "node approve {node_id} --public-key {public_key} --fence-running --skip-host-check --dry-run"
+        );
         let output = workspace.build_command(&approve).env("LD_PRELOAD", library).output().unwrap();
         let (_, messages) = check_output(output, expected_code, &approve);
         assert!(messages.contains(expected_text), "{messages}");
         let byte_count: usize = messages.lines().last().unwrap().parse().unwrap();
         // One report of each key by each holder has about 500 bytes.
         assert!((1..500 * KEY_COUNT).contains(&byte_count), "{byte_count} bytes");
-    }
+    };
+    check_approval(other, 0, "");
+    check_approval(holders[4], 1, "leaves 1 keys");
+
+    // Beside a silent holder, the key is blocked instead of unrecoverable.
+    cluster.kill_node(holders[4]).await.unwrap();
+    restart_with_edit(&workspace, &cluster, &holders[..3], |_| {}).await;
+    wait_until("the restarted nodes have given up on the key", || {
+        holders[..3].iter().all(|node_id| {
+            let output = workspace.build_command(&format!("node status {node_id} --json")).output();
+            let status: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default();
+            let recovery = &status["recovery"];
+            // The command repeats its check during a node's first 10 s.
+            recovery["blocked"] == 1 && recovery["uptime_ms"].as_u64() > Some(10_000)
+        })
+    });
+    check_approval(holders[4], 1, "leaves 1 keys");
+}
+
+/// P10: nothing but its manifest shows which public key the lost key had.
+#[tokio::test(flavor = "multi_thread")]
+async fn disabled_unresolved_key_is_not_imported_under_another_name() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(12).await;
+    let (key_id, _) = lose_new_key(&workspace, &cluster, 5, || import_key(&workspace, 7)).await;
+    workspace.run_command(&format!("key disable {key_id} --allow-unconfirmed {APPROVAL}"));
+    let state = ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
+    let import_id = state.get_imports().keys().next().unwrap();
+    workspace.run_command(&format!("import cancel {import_id} {APPROVAL}"));
+    let manifest = format!("scheme,public_key,name\n{ECDSA},{},other", compute_point(7));
+    let proposal = format!("{} {APPROVAL}", workspace.prepare_proposal(&manifest));
+    workspace.expect_error(1, &proposal, &format!("the unresolved keys {key_id}"));
+    let comparison = format!("{proposal} --earlier-manifest earlier-0.csv");
+    workspace.expect_error(1, &comparison, &format!("as key_id {key_id}"));
+    import_key(&workspace, 8);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archived_key_arrives_without_the_name_of_an_unresolved_key() {
+    const CREATE: &str = "key create --scheme ed25519 --name customer-1";
+    let source = Workspace::new();
+    let source_cluster = source.start_cluster(5).await;
+    source.run_command(&(source.prepare_recovery_set() + " --waiting-period 1ms"));
+    source.run_command(CREATE);
+    source.run_command("backup export --archive archive");
+    drop(source_cluster);
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(12).await;
+    lose_new_key(&workspace, &cluster, 5, || workspace.run_command(CREATE)).await;
+    workspace.deal_archive(source.get_directory());
+    assert_eq!(workspace.run_json("backup restore run --plan plan 1 2 5")["imported_count"], 1);
 }
