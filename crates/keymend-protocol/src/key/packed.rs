@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::hint::black_box;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use keymend_crypto::PackedShare;
 
@@ -30,6 +30,15 @@ struct SettledEntry {
     share: PackedShare,
 }
 
+/// The allocations of dropped entries, without their secrets, which new entries of any thread reuse.
+///
+/// glibc reuses freed memory only in the arena of the thread that allocated it, and returns no locked
+/// page. Loaders and workers allocate entries, and the event loop their replacements. So without
+/// this list, a refresh of all keys doubles their memory. With it, that follows their peak number.
+///
+/// R9: no thread waits for the lock, since a preempted background thread can have it.
+static SPARE_ENTRIES: Mutex<Vec<Arc<SettledEntry>>> = Mutex::new(Vec::new());
+
 /// The public values of a held version, borrowed from either form.
 #[derive(Clone, Copy)]
 pub(crate) struct VersionView<'a> {
@@ -39,6 +48,17 @@ pub(crate) struct VersionView<'a> {
 }
 
 impl SettledEntry {
+    /// Returns the only reference to an allocation with this value.
+    fn move_to_heap(self) -> Arc<Self> {
+        let spare = SPARE_ENTRIES.try_lock().ok().and_then(|mut entries| entries.pop());
+        // The thread that has dropped a spare entry can still have its reference.
+        let Some(mut packed) = spare.filter(|spare| Arc::strong_count(spare) == 1) else {
+            return Arc::new(self);
+        };
+        *Arc::get_mut(&mut packed).expect("no other reference exists") = self;
+        packed
+    }
+
     fn get_id(&self) -> VersionId {
         VersionId { layout: self.record.layout, number: self.record.number, digest: self.digest }
     }
@@ -72,13 +92,14 @@ impl PackedEntry {
         {
             return None;
         }
-        let mut packed = Arc::new(SettledEntry {
+        let mut packed = SettledEntry {
             digest: id.digest,
             record: KeyRecord::clone(record),
             certificate: Certificate::clone(certificate),
             share: PackedShare::default(),
-        });
-        Arc::get_mut(&mut packed).expect("the allocation is new").share.copy_share(share);
+        }
+        .move_to_heap();
+        Arc::get_mut(&mut packed).expect("no other reference exists").share.copy_share(share);
         Some(Self(Form::Settled(packed)))
     }
 
@@ -180,6 +201,23 @@ impl PackedEntry {
             let points = record.commitments.0.each_ref().map(|point| point.0[0]);
             black_box((digest.0[0], record.key_id.0[0], record.holders, record.descriptor.scheme));
             black_box((signatures, points, share.is_check_pending()));
+        }
+    }
+}
+
+impl Drop for PackedEntry {
+    fn drop(&mut self) {
+        if let Form::Settled(packed) = &mut self.0
+            && Arc::strong_count(packed) == 1
+            && let Some(entry) = Arc::get_mut(packed)
+        {
+            // S9: the assignment zeroizes the share in place.
+            entry.share = PackedShare::default();
+            (entry.record.descriptor.chain_code, entry.record.descriptor.attributes) =
+                ([0; 32], None);
+            if let Ok(mut entries) = SPARE_ENTRIES.try_lock() {
+                entries.push(packed.clone());
+            }
         }
     }
 }
