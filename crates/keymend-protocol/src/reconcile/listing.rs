@@ -160,6 +160,7 @@ impl Reconciler {
         let needs_round = is_ahead && !is_known && !listing.is_refuted;
         let is_pending = needs_round && matches!(task.phase, Phase::Listed);
         task.listings.retain(|other| other.peer != peer);
+        task.listings.reserve_exact(1);
         task.listings.push(listing);
         let listing_count = task.listings.len();
         task.has_shown_versions &= !needs_round;

@@ -73,7 +73,8 @@ impl Task {
             KeyState::Pending | KeyState::Recovered if is_urgent => Lane::Repair,
             _ if is_urgent => Lane::Retry,
             KeyState::Blocked(BlockReason::HolderUnreachable(holder))
-                if !context.is_reachable(holder) =>
+                if !context.is_responsive(holder)
+                    && context.links.get_cell_peers().contains(&holder) =>
             {
                 Lane::Recheck
             }

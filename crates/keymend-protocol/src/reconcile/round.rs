@@ -20,6 +20,8 @@ use crate::{AuditEvent, Context, KeyId, NodeId};
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(40);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const UNRECOVERABLE_RETRY_DELAY: Duration = Duration::from_secs(20);
+/// A lost key's verdict outlasts this many consecutive rounds that a responsive holder answers too late.
+const MAX_UNANSWERED_ROUNDS: u8 = 3;
 
 /// How a round chose the versions that it stores.
 pub(crate) enum RoundKind {
@@ -307,10 +309,20 @@ impl Reconciler {
             _ if is_uncompared => KeyState::Uncompared,
             state => state,
         };
+        // R8: some of many rechecks always miss an answer, and no recovery would stay complete.
+        if task.state == KeyState::Unrecoverable
+            && task.unanswered_round_count < MAX_UNANSWERED_ROUNDS
+            && matches!(state, KeyState::Blocked(BlockReason::HolderUnreachable(holder))
+                if context.is_responsive(holder))
+        {
+            self.update_task(key_id, |task| task.unanswered_round_count += 1);
+            return self.finish_task_round(context, key_id, None, true);
+        }
         task.announce_retired_version(context, &entry);
         let release = is_abandoned.then(|| self.decide_release(context, task, &entry));
         self.update_task(key_id, |task| {
             task.concluded_state_tag = task.queried_state_tag;
+            task.unanswered_round_count = 0;
             task.has_shown_versions =
                 block_reason.is_none() && !task.has_unverified_listing(entry.get_floor());
             task.record_intermediate_answers(context);
@@ -404,7 +416,13 @@ impl Reconciler {
         if task.is_waiting_for_holder(context, &key_id) {
             self.start_task_backoff(context, key_id, MAX_RETRY_DELAY);
         } else {
-            self.enqueue_task(context, key_id, task.select_retry_lane(context));
+            let lane = task.select_retry_lane(context);
+            if let (Lane::Recheck, KeyState::Blocked(BlockReason::HolderUnreachable(holder))) =
+                (lane, task.state)
+            {
+                self.suspensions.awaited_holders.insert(holder);
+            }
+            self.enqueue_task(context, key_id, lane);
         }
     }
 

@@ -74,8 +74,8 @@ pub(super) struct Suspensions {
     keys: BTreeMap<KeyId, SuspendedKey>,
     /// The keys without [`SuspendedKey::has_share`].
     missing_share_count: usize,
-    /// The holders that were silent in a suspended key's last round, and have not returned.
-    awaited_holders: BTreeSet<NodeId>,
+    /// The silent holders for which suspended keys or rechecks wait.
+    pub(super) awaited_holders: BTreeSet<NodeId>,
     /// The active layouts and the removed nodes at the last tick.
     membership: (BTreeSet<LayoutId>, BTreeSet<NodeId>),
     scan: Option<Scan>,
@@ -300,7 +300,7 @@ impl Reconciler {
     pub(super) fn watch_suspended_keys(&mut self, context: &mut Context) {
         for peer in self.suspensions.awaited_holders.clone() {
             if context.is_responsive(peer) {
-                self.resume_keys_of_peer(context, peer);
+                self.resume_blocked_tasks(context, peer);
             }
         }
         let removed = context.cluster.get_nodes().values().filter(|node| node.removed);

@@ -39,6 +39,8 @@ pub(super) struct Task {
     pub(super) source: Source,
     pub(super) opened_at: Instant,
     pub(super) round_count: u32,
+    /// The consecutive rounds of a lost key that have lacked the answer of a responsive holder.
+    pub(super) unanswered_round_count: u8,
     pub(super) round_started_at: Instant,
     /// Set when something changes during a round, so that another round follows at once.
     pub(super) is_outdated: bool,
@@ -132,6 +134,7 @@ impl Task {
             phase: Phase::Listed,
             opened_at,
             round_count: 0,
+            unanswered_round_count: 0,
             round_started_at: opened_at,
             source,
             is_outdated: false,
@@ -229,7 +232,7 @@ impl Reconciler {
         }
     }
 
-    /// P6: resumes the blocked tasks at once when `peer` connects.
+    /// P6: resumes the blocked tasks at once when `peer` connects, or answers again.
     pub(crate) fn resume_blocked_tasks(&mut self, context: &mut Context, peer: NodeId) {
         self.resume_keys_of_peer(context, peer);
         let select_lane = |task: &Task| {

@@ -268,3 +268,44 @@ fn waiting_key_ends_when_it_moves_away_behind_a_partition() {
     cluster.run_for(Duration::from_secs(30));
     assert_eq!(get_recovery(&cluster, requester).blocked, 0);
 }
+
+/// Returns a cluster in which [`REQUESTER`] needs about a minute to recheck all its lost keys.
+fn start_with_lost_keys() -> (Cluster, usize) {
+    let limits = Limits { rechecks_per_second: 1, ..Limits::default() };
+    let (mut cluster, key_ids) = start_with_keys(6, 120, limits);
+    let (lost, _) = lose_three_disks(&mut cluster, &key_ids);
+    cluster.run_for(240 * SECOND);
+    let recovery = get_recovery(&cluster, REQUESTER);
+    assert_eq!((recovery.is_complete, recovery.unrecoverable), (true, lost.len()));
+    (cluster, lost.len())
+}
+
+#[test]
+fn recovery_stays_complete_when_rechecks_of_lost_keys_miss_single_answers() {
+    let (mut cluster, _) = start_with_lost_keys();
+    let view_count = Rc::new(RefCell::new(0));
+    let hook_count = view_count.clone();
+    drop_messages(&mut cluster, move |sender, recipient, message| {
+        let is_view = matches!(message, Message::Reconcile(ReconcileMessage::View(_)))
+            && (sender, recipient) == (NodeId(2), REQUESTER);
+        is_view && hook_count.replace_with(|count| *count + 1) % 5 == 0
+    });
+    let is_incomplete = |cluster: &Cluster| !get_recovery(cluster, REQUESTER).is_complete;
+    assert!(!cluster.run_until(30 * SECOND, is_incomplete));
+    assert!(*view_count.borrow() > 20);
+}
+
+#[test]
+fn keys_that_a_paused_holder_has_blocked_do_not_wait_for_the_rechecks() {
+    let (mut cluster, lost_count) = start_with_lost_keys();
+    // The old link must carry the answers again, since a new one also ends the wait.
+    cluster.set_dials_blocked(true);
+    cluster.pause_node(NodeId(2));
+    cluster
+        .wait_until("a recheck is blocked", |cluster| get_recovery(cluster, REQUESTER).blocked > 0);
+    cluster.run_for(2 * SECOND + SECOND / 10);
+    cluster.resume_node(NodeId(2));
+    cluster.run_for(5 * SECOND);
+    let recovery = get_recovery(&cluster, REQUESTER);
+    assert_eq!((recovery.blocked, recovery.unrecoverable), (0, lost_count));
+}
