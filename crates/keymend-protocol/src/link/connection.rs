@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use keymend_crypto::identity::PublicKey;
 use keymend_crypto::repair::MaskSeed;
 use rand::RngExt;
 
@@ -32,6 +33,13 @@ const SIMULTANEOUS_WINDOW: Duration = Duration::from_secs(1);
 const REPLACED_LINK_GRACE: Duration = Duration::from_millis(500);
 
 pub(crate) fn handle_link_opened(context: &mut Context, link_id: LinkId, info: LinkInfo) {
+    // After a heartbeat, the other end would replace its working link with this one.
+    if let Some(dialed) = info.dialed
+        && is_key_of_other_node(context, &info.public_key, dialed)
+    {
+        context.actions.push_back(Action::Close(link_id));
+        return record_dial_failure(context, dialed);
+    }
     let now = context.get_now();
     let own_challenge = Challenge::new(&info.secret, &context.identity.get_public_key());
     let renewed = (context.links.peers.keys())
@@ -62,6 +70,15 @@ pub(crate) fn handle_link_opened(context: &mut Context, link_id: LinkId, info: L
     };
     context.links.links.insert(link_id, link);
     send_heartbeat(context, link_id);
+}
+
+/// Returns whether the address of `dialed` has led to the current incarnation of another node.
+fn is_key_of_other_node(context: &Context, public_key: &PublicKey, dialed: NodeId) -> bool {
+    let has_key = |node_id: &NodeId| {
+        let current = context.cluster.get_current_incarnation(*node_id);
+        current.is_some_and(|(incarnation, _)| incarnation.public_key == *public_key)
+    };
+    !has_key(&dialed) && context.cluster.get_nodes().keys().any(has_key)
 }
 
 /// Forgets a link that the transport or the other end closed.

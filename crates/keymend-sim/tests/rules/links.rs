@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_protocol::link::LinkMessage;
-use keymend_protocol::message::Message;
-use keymend_protocol::{Alarm, AuditEvent, EcdsaMode, Limits, NodeId};
+use keymend_protocol::message::{Message, PEER_FORMATS};
+use keymend_protocol::{
+    Action, Alarm, AuditEvent, EcdsaMode, EntropySource, Limits, LinkId, LinkInfo, Node,
+    NodeConfig, NodeId, Time,
+};
 use keymend_sim::{Cluster, ClusterOptions};
 
 use crate::support::*;
@@ -28,6 +31,41 @@ fn start_with_short_links(node_count: u32) -> Cluster {
         link_delay,
         ..ClusterOptions::default()
     })
+}
+
+/// A stale DNS record of node 2 leads to node 3, which would drop its working link after a heartbeat.
+#[test]
+fn dial_that_reaches_another_node_is_closed_without_a_frame() {
+    let cluster = Cluster::with_node_count(5);
+    for (reached_id, is_misdirected) in [(NodeId(2), false), (NodeId(3), true)] {
+        let config = NodeConfig {
+            start_quorum: Default::default(),
+            node_id: NodeId(1),
+            max_repair_rate: None,
+            limits: Limits::default(),
+            ecdsa_mode: Default::default(),
+            stall_policy: Default::default(),
+        };
+        let mut node = Node::new(
+            config,
+            cluster.get_incarnation_key(NodeId(1)).clone(),
+            cluster.get_cluster_state().clone(),
+            std::iter::empty::<(_, keymend_protocol::key::KeyEntry)>(),
+            EntropySource::from_test_seed([1; 32]),
+            Time::default(),
+        );
+        let info = LinkInfo {
+            public_key: cluster.get_incarnation_key(reached_id).get_public_key(),
+            secret: [3; 32].into(),
+            dialed: Some(NodeId(2)),
+            format: *PEER_FORMATS.end(),
+        };
+        node.handle_link_opened(LinkId(1), info);
+        let actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
+        let has_sent = actions.iter().any(|action| matches!(action, Action::Send { .. }));
+        let has_closed = actions.iter().any(|action| matches!(action, Action::Close(LinkId(1))));
+        assert_eq!((has_sent, has_closed), (!is_misdirected, is_misdirected), "node {reached_id}");
+    }
 }
 
 /// The copy replays what the original process sent on another link.
