@@ -55,6 +55,8 @@ pub(crate) struct Caller {
     /// The bytes that have arrived, not the length that the request declares, and their reservation.
     memory: Mutex<(usize, Option<Arc<Reservation>>)>,
     eviction: Arc<EvictionTarget>,
+    /// Whether the pool of open requests has refused this verified request.
+    pub(super) is_refused: AtomicBool,
 }
 
 impl Resources {
@@ -95,6 +97,7 @@ impl Caller {
             memory: (STREAM_OVERHEAD_BYTES + target_length + header_sizes.sum::<usize>(), None)
                 .into(),
             eviction: Arc::default(),
+            is_refused: false.into(),
             client: OnceLock::new(),
             resources,
             connection,
@@ -121,8 +124,9 @@ impl Caller {
         self.connection.record_verification();
         let (total_count, reservation) = &mut *self.memory.lock();
         (*total_count, *reservation) = (*total_count + STREAM_OVERHEAD_BYTES + extra_bytes, None);
-        let reserved =
-            self.resources.request_memory.reserve_client_bytes(client, *total_count, None)?;
+        let reserved = (self.resources.request_memory)
+            .reserve_client_bytes(client, *total_count, None)
+            .inspect_err(|_| self.is_refused.store(true, Relaxed))?;
         Ok(Arc::clone(reservation.insert(reserved.into())))
     }
 

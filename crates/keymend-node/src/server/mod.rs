@@ -284,10 +284,10 @@ impl HttpServer {
             let message = format!("the request exceeded its timeout of {REQUEST_TIMEOUT:?}");
             Err(RequestError::new(ErrorCode::Unavailable, message))
         });
-        let mut response = result.unwrap_or_else(|error| {
+        if result.is_err() || caller.is_refused.load(Relaxed) {
             self.metrics.refused_http_requests.inc();
-            HttpError::from(error).into_response()
-        });
+        }
+        let mut response = result.unwrap_or_else(|error| HttpError::from(error).into_response());
         let is_draining = self.drain.has_started();
         // A request that meets the closing of an idle HTTP/1.1 connection would fail.
         if is_http1 && (is_draining || caller.is_surplus()) {
@@ -373,6 +373,27 @@ mod tests {
         }
         assert!(timeout(Duration::ZERO, connection.wait_for_eviction()).await.is_err());
         assert!(refusal_count > 0, "the pool is not full");
+    }
+
+    #[tokio::test]
+    async fn counts_a_verified_request_that_exceeds_the_memory_limit() {
+        for (extra_bytes, expected_count) in [(0, 0), (1 << 30, 1)] {
+            let router = Router::new().fallback(async move |request: axum::extract::Request| {
+                let caller = request.extensions().get::<Arc<Caller>>().unwrap();
+                let client = keymend_crypto::identity::PublicKey([1; 32]);
+                caller.record_verification(client, extra_bytes).map(drop).map_err(HttpError::from)
+            });
+            let (budget, metrics) = (Arc::new(TimeBudget::new()), Arc::new(Metrics::new()));
+            let server =
+                HttpServer::new(router, LIMITS, metrics.clone(), budget.clone(), Arc::default());
+            let (connection, shutdown) =
+                (Connection::new(budget, Arc::default()), GracefulShutdown::new());
+            let (mut client, stream) = duplex(1 << 16);
+            tokio::spawn(server.serve_stream(false, stream, shutdown.watcher(), connection));
+            client.write_all(b"GET / HTTP/1.1\r\nHost: node\r\n\r\n").await.unwrap();
+            tokio::io::AsyncReadExt::read_u8(&mut client).await.unwrap();
+            assert_eq!(metrics.refused_http_requests.get(), expected_count);
+        }
     }
 
     /// S6: a large send buffer would hide a slow reader's progress from the response pool.
