@@ -46,6 +46,14 @@ pub struct DataDirectory {
 }
 
 impl DataDirectory {
+    /// Returns whether `path` has an entry that prevents its initialization.
+    pub fn has_data(path: &Path) -> bool {
+        fs::read_dir(path).is_ok_and(|entries| {
+            let mut names = entries.flatten().map(|entry| entry.file_name());
+            names.any(|name| !IGNORED_ENTRY_NAMES.contains(&&*name.to_string_lossy()))
+        })
+    }
+
     /// Initializes an empty or absent directory, seals `incarnation_seed` in it, and opens it.
     pub fn initialize(
         path: impl AsRef<Path>,

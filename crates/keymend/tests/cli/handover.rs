@@ -208,6 +208,8 @@ async fn service_initializes_only_the_empty_root_of_a_volume() {
     let volume = tempfile::tempdir_in("/dev/shm").unwrap();
     fs::remove_dir(&data_directory).unwrap();
     std::os::unix::fs::symlink(volume.path(), &data_directory).unwrap();
+    // An interrupted first start leaves this file.
+    fs::write(volume.path().join("identity.tmp"), "partial").unwrap();
     let mut process = workspace.build_command(run).spawn().unwrap();
     let mut public_key = String::new();
     BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut public_key).unwrap();

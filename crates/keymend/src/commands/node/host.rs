@@ -35,7 +35,7 @@ pub fn initialize_host(context: &Context, config: &Config, derives_id: bool) -> 
     // A directory with data needs its original key, whose volume may merely be unmounted.
     if let SealingKeySource::File(path) = &config.sealing_key
         && !path.exists()
-        && !has_data(&config.data_directory)
+        && !DataDirectory::has_data(&config.data_directory)
     {
         let key = SealingKey::generate().encode_hex();
         write_file(path, &[key.as_bytes()], WriteMode::CreatePrivate)
@@ -58,11 +58,6 @@ pub fn initialize_host(context: &Context, config: &Config, derives_id: bool) -> 
         .print_result(&json!({ "node_id": node_id, "public_key": public_key }), &public_key)
 }
 
-fn has_data(directory: &Path) -> bool {
-    fs::read_dir(directory)
-        .is_ok_and(|entries| entries.flatten().any(|entry| entry.file_name() != "lost+found"))
-}
-
 fn get_device(path: &Path) -> Option<u64> {
     fs::metadata(path).ok().map(|metadata| metadata.dev())
 }
@@ -71,7 +66,8 @@ fn get_device(path: &Path) -> Option<u64> {
 /// mount point is empty too, but on its parent's device.
 pub fn is_blank_volume(directory: &Path) -> bool {
     let devices = get_device(directory).zip(directory.parent().and_then(get_device));
-    devices.is_some_and(|(device, parent_device)| device != parent_device) && !has_data(directory)
+    devices.is_some_and(|(device, parent_device)| device != parent_device)
+        && !DataDirectory::has_data(directory)
 }
 
 /// Makes the kernel kill this process when its parent `parent_pid` exits.
