@@ -18,6 +18,10 @@ and rechecks are limited to 1,000 per second. New evidence, such as a listing, a
 Among 1,000 rechecks per second some miss an answer. A lost key now keeps its verdict for up to 3 immediate further rounds while the late holder is responsive. And a key that a
 briefly silent holder had blocked waited behind all rechecks, since only a new link ended that wait. A holder that answers again now ends it too.
 
+**Still open.** In the next run all intact keys were repaired again, within 140 s of the helper's return. But one replacement, on a core that it shared, then stopped concluding rounds and answering queries,
+and up to 9,676 lost keys per node stayed `blocked` for the remaining 50 s. The cause is not confirmed. Each return of a holder scanned all 300,000 tasks on the event loop, which can make the peers look silent again.
+That scan now uses an index; no run on real processes has followed.
+
 **Cost.** With over 15,000 lost keys, each is queried less often than every 15 s. That delays only changes that no inventory shows. A lost key still keeps its whole task, of about 4.7 KB.
 
 **Test.** `repair_schedule::retries_of_lost_keys_starve_no_repair`. Without the fix, 39 of 67 intact keys were repaired after 3 minutes.

@@ -8,6 +8,7 @@ A model tester restarted 6 nodes with 350,000 shares each, and ran `key refresh 
 One arena for all threads would let a preempted background thread [stall the event loop](memory-stays-resident.md), and mimalloc [costs each node 25 MB](../paired-clusters.md#other-workloads).
 
 **Result.** In one run on 4 cores of a busy machine, the smallest node grew from 487 MB to 549 MB in 400 s. The refresh had not ended by then, so the figure for a whole one is unmeasured.
+With 75,000 shares per node, a whole refresh took it from 175 to 227 MB.
 
 **Cost.** The memory of entries follows their peak number, and serves nothing else after keys have moved away.
 

@@ -28,6 +28,9 @@ impl Reconciler {
                 false,
             )?;
         }
+        let resumable = self.tasks.iter().filter(|(_, task)| task.is_resumable());
+        let expected_keys = resumable.map(|(key_id, _)| *key_id).collect();
+        require_equal("resumable_keys", &self.resumable_keys, &expected_keys)?;
         self.suspensions.check_invariants()?;
         let counts = self.get_task_counts().map(|(state, delays, count)| ((state, delays), count));
         require_equal("task_counts", counts.collect(), expected_counts)?;

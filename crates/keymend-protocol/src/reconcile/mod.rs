@@ -118,6 +118,8 @@ pub(crate) struct Reconciler {
     suspensions: suspension::Suspensions,
     /// The number of tasks and suspended keys by state, and by whether the key can delay a recovery.
     task_counts: BTreeMap<(KeyState, bool), usize>,
+    /// R9: the tasks that a returning holder can resume. A scan of all lost keys stalls the event loop.
+    resumable_keys: BTreeSet<KeyId>,
     /// Tasks that wait for more listings, oldest first.
     listed: VecDeque<(Instant, KeyId)>,
     queue: queue::TaskQueue,

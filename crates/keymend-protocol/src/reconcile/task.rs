@@ -157,6 +157,15 @@ impl Task {
         }
     }
 
+    /// Returns whether the return of a holder can queue the task again.
+    pub(super) fn is_resumable(&self) -> bool {
+        match self.state {
+            KeyState::Recovered => false,
+            KeyState::Unrecoverable => matches!(self.phase, Phase::Backoff(_)),
+            _ => self.phase.is_waiting(),
+        }
+    }
+
     /// Returns the state, and whether the key can delay a recovery (R8).
     pub(super) fn get_category(&self) -> (KeyState, bool) {
         (self.state, self.is_settled && !self.is_refuted())
@@ -247,7 +256,8 @@ impl Reconciler {
                 _ => Some(Lane::Retry),
             }
         };
-        let tasks = self.tasks.iter();
+        let tasks =
+            self.resumable_keys.iter().filter_map(|key_id| self.tasks.get_key_value(key_id));
         let lanes = tasks.filter_map(|(key_id, task)| Some((*key_id, select_lane(task)?)));
         for (key_id, lane) in lanes.collect::<Vec<_>>() {
             self.enqueue_task(context, key_id, lane);
@@ -317,6 +327,10 @@ impl Reconciler {
         {
             context.cancel_timer(timer);
         }
+        match task.is_resumable() {
+            true => self.resumable_keys.insert(key_id),
+            false => self.resumable_keys.remove(&key_id),
+        };
     }
 
     /// S6: stops counting a task against a peer. Two corrupt peers must not suffice for that.
@@ -331,6 +345,7 @@ impl Reconciler {
 
     pub(super) fn close_task(&mut self, key_id: KeyId) {
         let Some(task) = self.tasks.remove(&key_id) else { return };
+        self.resumable_keys.remove(&key_id);
         self.queue.remove_task(task.source, &task.phase);
         self.task_counts.entry(task.counted_category).and_modify(|count| *count -= 1);
     }
