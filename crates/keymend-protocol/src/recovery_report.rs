@@ -70,7 +70,8 @@ fn collect_claims(view: &NodeView<'_>) -> RecoveryClaims {
         last_repair_at_ms: recovery.last_repair_ms.map(|offset_ms| started_at_ms + offset_ms),
         reported_at_ms,
         repaired_key_count: recovery.repaired,
-        is_complete: recovery.is_complete,
+        // K3: the round can still show a key that every holder has lost.
+        is_complete: recovery.is_complete && !recovery.is_catalog_unchecked,
         unheard_peers: recovery.unheard_peers,
     }
 }

@@ -219,7 +219,13 @@ impl Pass {
         self.was_step_needless = answers.values().all(is_empty);
         let (prefix, is_fetch) = (work.get_prefix(), matches!(work, Work::Fetch { .. }));
         let has_quorum = quorum_at.is_some();
-        self.window.record_step(reservation, quorum_at.unwrap_or(context.get_now()));
+        let round_trips =
+            answers.keys().filter_map(|node_id| context.links.get_round_trip(*node_id));
+        // A majority ends a step, and a corrupt peer can inflate its own round trip.
+        let mut round_trips = Vec::from_iter(round_trips);
+        round_trips.sort_unstable();
+        let round_trip = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
+        self.window.record_step(reservation, quorum_at.unwrap_or(context.get_now()), round_trip);
         self.late_peers.retain(|peer| !answers.contains_key(peer));
         let outcome = match work {
             // Without a source, every peer sends its rows. So another one is tried first.

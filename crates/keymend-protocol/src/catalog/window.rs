@@ -6,7 +6,7 @@ use crate::Instant;
 
 /// The initial size. A smaller page or a summary counts as this many rows too.
 const MIN_ROW_COUNT: usize = 32;
-/// A step that takes this long shows a queue on a link or at a disk.
+/// A step that exceeds the round trip of its links by this much shows a queue on a link or at a disk.
 const SLOW_STEP_DURATION: Duration = Duration::from_millis(250);
 
 /// Doubles in each round trip while it is used, and halves in each that has a slow step.
@@ -51,11 +51,17 @@ impl RowWindow {
     }
 
     /// Records that the step of `reservation` had its answers, or timed out, at `answered_at`.
-    pub(super) fn record_step(&mut self, reservation: Reservation, answered_at: Instant) {
+    /// Without a queue, it would have taken about `round_trip`.
+    pub(super) fn record_step(
+        &mut self,
+        reservation: Reservation,
+        answered_at: Instant,
+        round_trip: Duration,
+    ) {
         if self.reduced_at.is_some_and(|time| reservation.started_at < time) {
             return;
         }
-        if answered_at - reservation.started_at >= SLOW_STEP_DURATION {
+        if answered_at - reservation.started_at >= round_trip + SLOW_STEP_DURATION {
             self.row_count = MIN_ROW_COUNT.max(self.row_count / 2);
             self.reduced_at = Some(answered_at);
         } else if reservation.is_window_used {

@@ -1,6 +1,8 @@
 //! K4, K5, D1: what the commands say after the disks of a key's holders have lost it.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use keymend_protocol::{KeyId, NodeId};
 use keymend_testbed::LocalCluster;
@@ -33,6 +35,33 @@ pub async fn restart_with_edit(
     for node_id in node_ids {
         cluster.restart_node(*node_id).await.unwrap();
     }
+}
+
+/// K3: until its round ends, a node can have lost a key that only the catalog shows.
+#[tokio::test(flavor = "multi_thread")]
+async fn report_and_watch_pass_only_after_the_round() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    let path = workspace.get_path("node-1/data/catalog");
+    restart_with_edit(&workspace, &cluster, &[NodeId(1)], |_| {
+        fs::remove_file(&path).unwrap();
+        fs::create_dir(&path).unwrap();
+    })
+    .await;
+    wait_until("the node has all shares that its peers list", || {
+        let output = workspace.build_command("node status 1 --json").output().unwrap();
+        serde_json::from_slice::<serde_json::Value>(&output.stdout)
+            .is_ok_and(|status| status["recovery"]["is_complete"] == true)
+    });
+    workspace.run_with_code(4, "report save 1 early.report");
+    let mut command = workspace.build_command("node status 1 --watch");
+    let mut watch = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut notes = BufReader::new(watch.stderr.take().unwrap()).lines();
+    let note = notes.next();
+    fs::remove_dir(&path).unwrap();
+    assert!(watch.wait().unwrap().success());
+    assert!(note.unwrap().unwrap().contains("its catalog is unchecked"));
+    workspace.run_command("report save 1 late.report");
 }
 
 /// The holders get their earlier share files back, and their catalogs are overwritten.

@@ -526,6 +526,22 @@ fn round_between_distant_zones_has_concurrent_steps_and_ends_with_every_row() {
     }
 }
 
+/// R11: a long round trip is no queue. With a window of one step, the copy takes 8 minutes.
+#[test]
+fn copy_over_a_round_trip_of_280_ms_has_concurrent_steps() {
+    let (mut cluster, rows) = start_with_many_pages();
+    for peer in (2..=9).map(NodeId) {
+        cluster.set_link_delay(NodeId(1), peer, SECOND * 140 / 1000);
+        cluster.set_link_delay(peer, NodeId(1), SECOND * 140 / 1000);
+    }
+    let mut disk = cluster.snapshot_disk(NodeId(1));
+    disk.catalog.clear();
+    cluster.restore_disk(NodeId(1), &disk);
+    cluster.run_for(40 * SECOND);
+    assert_eq!(count_rows(&cluster), [rows.len(); 9]);
+    assert!(is_checked(&cluster, NodeId(1)));
+}
+
 /// Each peer is late now and then, and two cuts fail all open steps. Without a source for its fetch,
 /// a page would arrive from every peer.
 #[test]

@@ -85,7 +85,7 @@ pub async fn watch_recovery(
     let mut last_note_at = Instant::now();
     loop {
         match client.get_node_status(node_id).await {
-            Ok(status) if status.state == NodeState::Serving && status.recovery.is_complete => {
+            Ok(status) if status.state == NodeState::Serving && is_conclusive(&status.recovery) => {
                 let lost_count = status.recovery.unrecoverable;
                 ensure!(
                     lost_count == 0,
@@ -169,7 +169,15 @@ fn describe_remaining_work(recovery: &RecoveryStatus) -> String {
     if !recovery.unheard_peers.is_empty() {
         parts.push(format!("no key list yet from nodes {}", format_list(&recovery.unheard_peers)));
     }
+    if recovery.is_catalog_unchecked {
+        parts.push("its catalog is unchecked".into());
+    }
     parts.join("; ")
+}
+
+/// K3: returns whether `recovery` is complete, and the catalog can show no further lost key.
+fn is_conclusive(recovery: &RecoveryStatus) -> bool {
+    recovery.is_complete && !recovery.is_catalog_unchecked
 }
 
 impl fmt::Display for NodeReport {
@@ -177,7 +185,7 @@ impl fmt::Display for NodeReport {
         let NodeStatus { node_id, incarnation, state, keys, recovery, peers, alarm_count, .. } =
             &self.0;
         let silent_peers = peers.iter().filter(|peer| !peer.is_responsive).map(|peer| peer.node_id);
-        let completion = if recovery.is_complete { "complete" } else { "incomplete" };
+        let completion = if is_conclusive(recovery) { "complete" } else { "incomplete" };
         formatter.write_str(&format_fields([
             ("node", node_id.to_string()),
             ("version", self.0.version.as_ref().map_or("0.1".into(), ToString::to_string)),
