@@ -18,6 +18,18 @@ Every 250 ms the coordinator asks all 5 holders again, so 2 corrupt ones withhol
 
 **What remains.** A slow or stalled node gets the row after the answer. Beside 3 holders of the previous release, the row spreads as before. A read can return a key while its creation's answer still waits.
 
+**Cost.** Three more one-way delays, one sync, and up to two batch pauses of 1 ms per cell peer. Each node outside the holders syncs once per batch.
+These runs had 12 nodes of the dev profile on 3 cores of an overloaded machine, with and without the wait in turn. They make 200 single creations and a batch of 2,000. The first was the quietest, and the others are mostly noise:
+
+| Run | Median without; with | 99th percentile | Batch, keys/s | CPU per key of the batch |
+|---|---|---|---|---|
+| 1 | 6.8; 12.8 ms | 10.8; 22.3 ms | 769; 573 | 3.7; 4.8 ms |
+| 2 | 19.1; 34.2 ms | 42.1; 61.5 ms | 50; 200 | 12.6; 11.3 ms |
+| 3 | 34.8; 31.7 ms | 75.7; 56.9 ms | 172; 138 | 8.1; 11.9 ms |
+| 4 | 27.0; 28.9 ms | 49.8; 123.6 ms | 320; 250 | 8.1; 9.4 ms |
+
+Not measured: a release build on idle cores, a cell of 48, and the effect on signing.
+
 | Option | Why not |
 |---|---|
 | Fail the request without a quorum | A slow zone would stop creations and refreshes |
