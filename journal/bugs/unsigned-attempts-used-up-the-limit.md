@@ -4,7 +4,7 @@
 
 **Cause.** A co-signer commits an amount before anyone else decides, and recognized only an identical transaction. The wallet discarded the status of a key that it had read.
 
-**Fix.** Ethereum transactions with one sender, chain and nonce are charged as the largest of them, since the chain executes only one. After a read or a refusal has shown a restriction, the wallet reads the key again before it asks a co-signer.
+**Fix.** Ethereum transactions with one sender, chain and nonce are charged as the largest of them, since the chain executes only one. That argument holds [only within one version of a rule](reverted-rule-edit-lost-an-amount.md). After a read or a refusal has shown a restriction, the wallet reads the key again before it asks a co-signer.
 
 **Limit.** The requests that are open when a freeze begins are still charged, and so are changed attempts on Bitcoin and Solana. A refund would need proof that no node has signed.
 

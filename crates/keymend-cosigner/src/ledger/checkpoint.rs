@@ -2,12 +2,15 @@
 //!
 //! Each checkpoint copies `is_complete = 0`, and the next commit sets it to 1 in the log. So a reader
 //! sees 1 with the log, and 0 without it. Only a close, also that of `sqlite3`, copies the 1.
+//! Each checkpoint also raises `generation`, so a log with a lower one is older than the main file.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rusqlite::Connection;
+
+use super::open_connection;
 
 /// The default of SQLite's own checkpoints.
 const MAX_LOG_PAGE_COUNT: i64 = 1000;
@@ -30,6 +33,27 @@ pub(super) fn check_completeness(connection: &Connection, log_path: &Path) -> Re
     Ok(())
 }
 
+/// Fails if the log of `path` is older than the main file, and modifies neither.
+///
+/// SQLite would replay that log over the later commits.
+pub(super) fn check_log_generation(path: &Path) -> Result<()> {
+    let read_generation = |parameter| -> Result<i64> {
+        let connection = open_connection(path, parameter)?;
+        Ok(connection.query_row("SELECT generation FROM state", [], |row| row.get(0))?)
+    };
+    // A main file of format 1 has no generation, and one of an interrupted checkpoint needs its log.
+    let Ok(main_generation) = read_generation("immutable=1") else { return Ok(()) };
+    let advice = "if the ledger was copied after a regular stop, delete that log";
+    let log_generation = read_generation("mode=ro")
+        .with_context(|| format!("it is unreadable together with its -wal file; {advice}"))?;
+    ensure!(
+        log_generation >= main_generation,
+        "it has generation {main_generation}, and its -wal file the older generation \
+         {log_generation}; {advice}, and otherwise copy its own log too"
+    );
+    Ok(())
+}
+
 pub(super) fn is_log_full(connection: &Connection) -> Result<bool> {
     let page_count: i64 =
         connection.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
@@ -38,7 +62,7 @@ pub(super) fn is_log_full(connection: &Connection) -> Result<bool> {
 
 /// Must be the last commit before [`finish_checkpoint`], or a part of it.
 pub(super) fn prepare_checkpoint(connection: &Connection) -> Result<()> {
-    Ok(connection.execute_batch("UPDATE state SET is_complete = 0")?)
+    Ok(connection.execute_batch("UPDATE state SET is_complete = 0, generation = generation + 1")?)
 }
 
 pub(super) fn finish_checkpoint(connection: &Connection) -> Result<()> {

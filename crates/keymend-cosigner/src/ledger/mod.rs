@@ -44,6 +44,8 @@ struct Record {
     /// The charges of all transactions with its spending key.
     charges: Vec<Charge>,
     was_signed: bool,
+    /// Whether the last transaction with its spending key is another one.
+    is_replacement: bool,
     /// Present if the row with its spending key describes another request, which must stay readable.
     other_digest: Option<[u8; 32]>,
 }
@@ -67,7 +69,7 @@ impl Ledger {
         let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
         drop(file.with_context(|| format!("cannot create the ledger {path:?}"))?);
         let schema = include_str!("schema.sql");
-        Ok(open_connection(path)?.execute_batch(&format!(
+        Ok(open_connection(path, "mode=rwc")?.execute_batch(&format!(
             "PRAGMA synchronous = EXTRA; BEGIN; {schema}
              PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = 1; COMMIT;"
         ))?)
@@ -79,7 +81,10 @@ impl Ledger {
         lock.try_lock().with_context(|| format!("another co-signer uses the ledger {path:?}"))?;
         let load_ledger = || {
             let missing_log = checkpoint::find_missing_log(path)?;
-            let connection = open_connection(path)?;
+            if missing_log.is_none() {
+                checkpoint::check_log_generation(path)?;
+            }
+            let connection = open_connection(path, "mode=rwc")?;
             let read_pragma =
                 |name| connection.pragma_query_value(None, name, |row| row.get::<_, u32>(0));
             ensure!(
@@ -156,7 +161,7 @@ impl Ledger {
             Err(rejection) => return Ok(Err(rejection)),
         };
         self.spending.follow_clock(&self.connection, now_ms)?;
-        let Record { mut charges, was_signed, other_digest } =
+        let Record { mut charges, was_signed, is_replacement, other_digest } =
             self.read_record(assessment, now_ms)?;
         let threshold = match self.spending.check_limits(&self.rules, assessment, &charges) {
             Ok(threshold) => threshold,
@@ -167,8 +172,14 @@ impl Ledger {
                 Ok(vote_count) => vote_count,
                 Err(refusal) => return Ok(Err(refusal)),
             };
-        let new_charges =
-            self.spending.list_new_charges(&self.rules, assessment, &charges, vote_count, now_ms);
+        let new_charges = self.spending.list_new_charges(
+            &self.rules,
+            assessment,
+            &charges,
+            is_replacement,
+            vote_count,
+            now_ms,
+        );
         let (uptime_ms, mut is_changed) = (self.get_uptime_ms(), !new_charges.is_empty());
         for charge in &mut charges {
             is_changed |=
@@ -218,14 +229,15 @@ impl Ledger {
             (Some((Some(text), row_digest, is_recent)), _) => {
                 record.charges = serde_json::from_str(&text)?;
                 record.charges.retain(|charge| charge.time_ms > start_ms);
-                record.was_signed |= is_recent
-                    && (row_digest == digest || assessment.spending_key == assessment.identity);
+                record.is_replacement =
+                    row_digest != digest && assessment.spending_key != assessment.identity;
+                record.was_signed |= is_recent && !record.is_replacement;
                 record.other_digest = Some(row_digest).filter(|other| *other != digest);
             }
             // Format 1 has charged the whole transaction. These charges are dated now, so none is moved.
             (_, Some((None, ..))) => {
                 record.charges =
-                    self.spending.list_new_charges(&self.rules, assessment, &[], 0, now_ms);
+                    self.spending.list_new_charges(&self.rules, assessment, &[], false, 0, now_ms);
             }
             _ => {}
         }
@@ -253,7 +265,7 @@ impl Ledger {
 }
 
 /// With `psow=0`, a commit is padded to a sector boundary, so a torn write of the next cannot reach it.
-fn open_connection(path: &Path) -> Result<Connection> {
+fn open_connection(path: &Path, parameter: &str) -> Result<Connection> {
     let encoded_path = percent_encode(path.as_os_str().as_encoded_bytes(), NON_ALPHANUMERIC);
-    Ok(Connection::open(format!("file:{encoded_path}?psow=0"))?)
+    Ok(Connection::open(format!("file:{encoded_path}?psow=0&{parameter}"))?)
 }

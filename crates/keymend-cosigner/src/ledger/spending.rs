@@ -146,13 +146,10 @@ impl Spending {
     }
 
     /// Returns the part of `charges` that counts for the rule at `index`.
-    fn sum_charges(&self, charges: &[Charge], index: usize) -> Totals {
+    fn sum_charges<'a>(&self, charges: impl Iterator<Item = &'a Charge>, index: usize) -> Totals {
         let counts =
             |charge: &&Charge| self.versions.get_rule_indexes(charge.version_id).contains(&index);
-        charges
-            .iter()
-            .filter(counts)
-            .fold(Totals::default(), |sum, charge| sum.add_totals(&charge.totals))
+        charges.filter(counts).fold(Totals::default(), |sum, charge| sum.add_totals(&charge.totals))
     }
 
     /// Returns how many approvals `assessment` needs, or which daily limit it exceeds.
@@ -167,8 +164,10 @@ impl Spending {
         let mut max_threshold = 0;
         for (index, amount) in &assessment.amounts {
             let sum = self.windows.get(index).map(|window| window.sum).unwrap_or_default();
-            let (rule, spent) =
-                (&rules.rules[*index], sum.subtract_totals(&self.sum_charges(charges, *index)));
+            let (rule, spent) = (
+                &rules.rules[*index],
+                sum.subtract_totals(&self.sum_charges(charges.iter(), *index)),
+            );
             let exceeds =
                 |spent: U256, value, limit| spent.checked_add(value).is_none_or(|sum| sum > limit);
             let check_limit = |subject: &str, spent, value, limit, decimals| {
@@ -206,11 +205,15 @@ impl Spending {
     }
 
     /// Returns what `assessment` needs of each rule beyond `charges`.
+    ///
+    /// With `is_replacement`, only those of the rule's current version are deducted, because the next
+    /// edit can stop the others from counting for that rule.
     pub(super) fn list_new_charges(
         &self,
         rules: &Rules,
         assessment: &Assessment,
         charges: &[Charge],
+        is_replacement: bool,
         vote_count: usize,
         time_ms: u64,
     ) -> Vec<Charge> {
@@ -221,7 +224,9 @@ impl Spending {
             let is_approved = approval.is_some_and(|rule| vote_count >= rule.threshold);
             let unapproved_amount = if is_approved { U256::ZERO } else { *amount };
             let totals = Totals { amount: *amount, unapproved_amount, fee: assessment.fee };
-            let totals = totals.subtract_totals(&self.sum_charges(charges, *index));
+            let deductions =
+                charges.iter().filter(|charge| !is_replacement || charge.version_id == version_id);
+            let totals = totals.subtract_totals(&self.sum_charges(deductions, *index));
             (totals != Totals::default()).then_some(Charge { version_id, time_ms, totals })
         };
         assessment.amounts.iter().filter_map(build_charge).collect()

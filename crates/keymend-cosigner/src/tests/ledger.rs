@@ -358,3 +358,59 @@ async fn main_file_is_complete_or_refused() {
         assert_eq!(ledger.request_transfer(1, 1, get_unix_time_ms()), "denied");
     }
 }
+
+#[test]
+fn replacement_during_a_reverted_edit_counts_for_its_own_rule() {
+    let original = format_tiers(&[("a", &["1"]), ("b", &["dead"])]);
+    let fields = json!({ "chainId": 1, "nonce": 0, "to": format!("0x{:040}", 1), "value": "0x8ac7230489e80000", "gas": 1, "gasPrice": 1 });
+    let transfer = Transaction::from_json(TransactionFormat::EthereumTransaction, fields).unwrap();
+    for tiers in [&[("b", &["dead"][..])][..], &[("b", &["1", "dead"]), ("a", &["1"])]] {
+        let mut ledger = TestLedger::create(&original);
+        let assessment = ledger.assess_transaction(CLIENT, &[describe_key("wallets")], &transfer);
+        assert_eq!(ledger.request_assessment(&assessment, START_MS), "ok");
+        let mut ledger = ledger.restart(&format_tiers(tiers), START_MS);
+        for _ in 0..2 {
+            assert_eq!(ledger.request_transfer(0, 10, START_MS), "ok", "{tiers:?}");
+        }
+        let mut ledger = ledger.restart(&original, START_MS);
+        assert_eq!(ledger.request_transfer(1, 1, START_MS), "denied", "{tiers:?}");
+    }
+}
+
+#[test]
+fn older_log_is_refused_and_not_replayed() {
+    let mut ledger = TestLedger::create(&format_rules());
+    assert_eq!(ledger.request_transfer(0, 1, START_MS), "ok");
+    let (path, log_path) =
+        (ledger.directory.path().join("ledger"), ledger.directory.path().join("ledger-wal"));
+    let old_log = fs::read(&log_path).unwrap();
+    assert_eq!(ledger.request_transfer(1, 9, START_MS), "ok");
+    let TestLedger { ledger, directory } = ledger;
+    ledger.close_file().unwrap();
+    fs::write(&log_path, old_log).unwrap();
+    for _ in 0..2 {
+        let error = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
+        assert!(format!("{error:#}").contains("older generation"), "{error:#}");
+    }
+    fs::remove_file(log_path).unwrap();
+    let mut ledger = TestLedger::open(directory, &format_rules(), START_MS);
+    assert_eq!(ledger.request_transfer(2, 1, START_MS), "denied");
+}
+
+#[test]
+fn log_of_format_1_beside_a_newer_file_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, log_path) = (directory.path().join("ledger"), directory.path().join("ledger-wal"));
+    Ledger::create_file(&path).unwrap();
+    let connection = rusqlite::Connection::open(&path).unwrap();
+    let statements = "PRAGMA journal_mode = WAL; INSERT INTO transactions VALUES (x'00', 0, '{}')";
+    connection.execute_batch(statements).unwrap();
+    let old_log = fs::read(&log_path).unwrap();
+    drop(connection);
+    let mut ledger = TestLedger::open(directory, &format_rules(), START_MS);
+    assert_eq!(ledger.request_transfer(0, 10, START_MS), "ok");
+    ledger.ledger.close_file().unwrap();
+    fs::write(&log_path, old_log).unwrap();
+    let error = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
+    assert!(format!("{error:#}").contains("together with its -wal file"), "{error:#}");
+}
