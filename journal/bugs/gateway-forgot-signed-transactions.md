@@ -10,7 +10,7 @@ passed on the node's error codes, and dropped open sends at a signal.
 
 **Fix.** Each account has a history of its signed transactions by nonce (`ethereum_rpc/history.rs`), which is written before the first transmission.
 
-- The next nonce skips the history. A transaction with an unknown outcome, or one that the node has dropped, is sent again first, so it leaves no gap.
+- The next nonce skips the history. A transaction with an unknown outcome, or one that the node has dropped, is sent again first. That alone [can leave a gap](payments-were-acknowledged-behind-a-gap.md).
 - An error has a nonce only if the call is signed or waits for people. The object then has the call's ID and any signed bytes, so a repetition sends the same bytes, also to a new process.
 - A transmission runs in its own task. A signal ends the calls that are not signed with -32002, and waits 3 s for the others.
 - The node's errors become `node_refused`, `nonce_used` or `outcome_unknown`, after a lookup of the hash.

@@ -16,9 +16,11 @@ from local_cluster import BINARY, TIMEOUT_S
 from processes import start_program
 
 Json = dict[str, Any]
-# Takes the function that forwards the call, and returns the answer. None closes the connection.
-Fault = Callable[[Callable[[], Json]], Json | None]
+# Takes the function that forwards the call, and returns the answer or an HTTP status.
+# None closes the connection.
+Fault = Callable[[Callable[[], Json]], Json | int | None]
 TOKEN = "0123456789abcdef" * 2
+INTERNAL_ERROR = {"error": {"code": -32603, "message": "internal error"}}
 
 
 def lose_request(_forward_call: Callable[[], Json]) -> None:
@@ -36,10 +38,14 @@ class FaultyNode:
     lag_s: float = 0
     # By method, the fault of its next call.
     faults: dict[str, Fault] = field(default_factory=dict)
+    # The signed transactions whose every send gets `INTERNAL_ERROR`.
+    failing_transactions: set[str] = field(default_factory=set)
     acceptance_times: list[float] = field(default_factory=list)
     lock: threading.Lock = field(default_factory=threading.Lock)
 
     def forward_call(self, call: Json) -> Json:
+        if any(signed in call["params"] for signed in self.failing_transactions):
+            return INTERNAL_ERROR
         with self.lock:
             answer = requests.post(self.chain_url, json=call, timeout=TIMEOUT_S).json()
             if call["method"] == "eth_sendRawTransaction" and "result" in answer:
@@ -60,9 +66,10 @@ class FaultyNode:
                 call = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
                 fault = node.faults.pop(call["method"], lambda forward_call: forward_call())
                 if (answer := fault(lambda: node.forward_call(call))) is not None:
-                    body = json.dumps(answer).encode()
+                    status = answer if isinstance(answer, int) else 200
+                    body = json.dumps(answer).encode() if status == 200 else b""
                     with contextlib.suppress(OSError):
-                        self.send_response(200)
+                        self.send_response(status)
                         self.send_header("Content-Length", str(len(body)))
                         self.end_headers()
                         self.wfile.write(body)

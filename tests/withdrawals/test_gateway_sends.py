@@ -14,13 +14,21 @@ import pytest
 import requests
 from chains import ETHER
 from custodian import Cosigner, format_rule
-from faulty_node import TOKEN, FaultyNode, RestartableGateway, lose_request, lose_response
+from faulty_node import (
+    INTERNAL_ERROR,
+    TOKEN,
+    FaultyNode,
+    RestartableGateway,
+    lose_request,
+    lose_response,
+)
 from local_cluster import TIMEOUT_S
 from processes import NAMESPACE, start_anvil, wait_until
 from web3 import Web3
 
 SEND, LOOKUP = "eth_sendRawTransaction", "eth_getTransactionByHash"
 STEPS = ["eth_chainId", "eth_estimateGas", "eth_getBlockByNumber", "eth_getTransactionCount", SEND]
+HIGH_FEES = {"maxFeePerGas": hex(10**11), "maxPriorityFeePerGas": hex(10**10)}
 
 
 @dataclass
@@ -62,6 +70,11 @@ class Service:
                     request = data.get("transaction", request)
             time.sleep(0.1)
         pytest.fail(f"the withdrawal {fields} did not succeed")
+
+    def send_with_unknown_outcome(self, fields):
+        """Return the data of the error. The node has the transaction."""
+        self.node.faults = {SEND: lose_response, LOOKUP: lose_request}
+        return self.expect_error(fields, -32002, "outcome_unknown")
 
     def restart_gateway(self):
         self.gateway.process.kill()
@@ -250,11 +263,10 @@ def test_caller_can_raise_the_fee_and_cancel(service):
     withdrawal = service.build_withdrawal()
     service.withdraw_with_retries(withdrawal)
     service.withdraw_with_retries(service.build_withdrawal())
-    fees = {"maxFeePerGas": hex(10**11), "maxPriorityFeePerGas": hex(10**10)}
-    cancellation = service.build_withdrawal(0, to=service.sender, nonce=1, **fees)
+    cancellation = service.build_withdrawal(0, to=service.sender, nonce=1, **HIGH_FEES)
     hashes = [
         service.withdraw_with_retries(fields)
-        for fields in (withdrawal | fees | {"nonce": 0}, cancellation)
+        for fields in (withdrawal | HIGH_FEES | {"nonce": 0}, cancellation)
     ]
     service.assert_paid_once([withdrawal], hashes[:1])
     assert service.chain.eth.get_transaction_receipt(hashes[1])["status"] == 1
@@ -310,3 +322,126 @@ def test_timeout_of_a_provider_returns_the_transaction(service, data):
     }
     withdrawal = service.build_withdrawal()
     service.assert_paid_once([withdrawal], [service.withdraw_with_retries(withdrawal)])
+
+
+@pytest.mark.parametrize("is_increase_repeated", [False, True])
+def test_fee_increase_after_a_restart_is_no_other_payment(service, is_increase_repeated):
+    service.stop_mining()
+    withdrawal = service.build_withdrawal()
+    data = service.send_with_unknown_outcome(withdrawal)
+    service.restart_gateway()
+    increase = withdrawal | HIGH_FEES | {"nonce": 0}
+    if is_increase_repeated:
+        service.node.faults = {SEND: lose_request}
+        increase = service.expect_error(increase, -32002, "outcome_unknown")["transaction"]
+    transaction_hash = service.withdraw_with_retries(increase)
+    service.expect_error(data["transaction"], -32000, "nonce_used")
+    service.assert_paid_once([withdrawal], [transaction_hash])
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_changed_repetition_replaces_only_its_own_transaction(service, is_restarted):
+    service.stop_mining()
+    withdrawals = [service.build_withdrawal(gas=hex(21_000)) for _ in range(2)]
+    refused = service.expect_error(withdrawals[0] | {"maxFeePerGas": "0x1"}, -32000, "node_refused")
+    hashes = [service.withdraw_with_retries(withdrawals[0])]
+    unknown = service.send_with_unknown_outcome(withdrawals[1])
+    if is_restarted:
+        service.restart_gateway()
+    # An error before the signature keeps the call's ID.
+    service.node.faults = {"eth_chainId": lose_request}
+    data = service.expect_error(refused["transaction"] | HIGH_FEES, -32002, "unavailable")
+    code = "nonce_used" if is_restarted else "nonce_taken"
+    service.expect_error(data["transaction"], -32000, code)
+    hashes.append(service.withdraw_with_retries(unknown["transaction"] | HIGH_FEES))
+    assert hashes[1] != unknown["transaction_id"]
+    service.assert_paid_once(withdrawals, hashes)
+
+
+def test_repetition_returns_the_original_that_was_mined_despite_a_fee_increase(service):
+    service.stop_mining()
+    withdrawal = service.build_withdrawal()
+    data = service.send_with_unknown_outcome(withdrawal)
+    service.node.faults = {SEND: lambda _: {"result": "0x"}}
+    service.withdraw_with_retries(withdrawal | HIGH_FEES | {"nonce": 0})
+    service.chain.provider.make_request("evm_mine", [])
+    assert service.withdraw_with_retries(data["transaction"]) == data["transaction_id"]
+
+
+def test_dropped_payment_that_the_node_refuses_fails_later_ones_until_it_is_cancelled(service):
+    service.stop_mining()
+    dropped, withdrawal = (service.build_withdrawal(n * ETHER, gas=hex(21_000)) for n in (3, 1))
+    dropped_hash = service.withdraw_with_retries(dropped)
+    service.chain.provider.make_request("anvil_dropAllTransactions", [])
+    service.chain.provider.make_request("anvil_setBalance", [service.sender, hex(2 * ETHER)])
+    time.sleep(2.5)
+    for _ in range(2):
+        data = service.expect_error(withdrawal, -32002, "nonce_blocked")
+        assert (data["blocking_nonce"], data["blocked_by"]) == (0, dropped_hash)
+    service.withdraw_with_retries(service.build_withdrawal(0, to=service.sender, nonce=0))
+    service.assert_paid_once([withdrawal], [service.withdraw_with_retries(data["transaction"])])
+    assert service.chain.eth.get_balance(dropped["to"]) == 0
+
+
+def test_refusal_is_not_acknowledged_and_blocks_no_payment(service):
+    service.stop_mining()
+    for code, message, expected in [
+        (-32000, "unknown transaction type", (-32000, "node_refused")),
+        (-32005, "Transaction gas limit exceeds block gas limit", (-32000, "node_refused")),
+        (-32005, "rate limit exceeded", (-32002, "unavailable")),
+        (413, None, (-32000, "node_refused")),
+        (429, None, (-32002, "unavailable")),
+    ]:
+        answer = {"error": {"code": code, "message": message}} if message else code
+        service.node.faults[SEND] = lambda _, answer=answer: answer
+        refused, withdrawal = service.build_withdrawal(), service.build_withdrawal()
+        service.expect_error(refused, *expected)
+        service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+        assert service.chain.eth.get_balance(refused["to"]) == 0
+
+
+def test_rate_limit_does_not_free_the_nonce_of_an_unknown_outcome(service):
+    service.node.faults[SEND] = lose_request
+    data = service.expect_error(service.build_withdrawal(), -32002, "outcome_unknown")
+    service.node.faults[SEND] = lambda _: 429
+    error_data = service.expect_error(service.build_withdrawal(), -32002, "nonce_blocked")
+    assert error_data["blocked_by"] == data["transaction_id"]
+
+
+def test_claim_of_a_known_transaction_needs_a_lookup(service):
+    service.node.faults[SEND] = lambda _: {"error": {"code": -32000, "message": "already known"}}
+    service.expect_error(service.build_withdrawal(), -32002, "outcome_unknown")
+
+
+def test_node_error_with_a_string_as_data_keeps_the_repetition(service):
+    data = service.send_with_unknown_outcome(service.build_withdrawal())
+    error = {"code": -32000, "message": "invalid key", "data": "text"}
+    service.node.faults["eth_chainId"] = lambda _: {"error": error}
+    error_data = service.expect_error(data["transaction"], -32000, None)
+    assert error_data["transaction"] == data["transaction"]
+
+
+class KnownIssueError(Exception):
+    """The failure of an expected-failure test, which no failure of its setup raises."""
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_restart_with_a_lagging_count_reuses_no_nonce(service):
+    service.stop_mining()
+    service.node.lag_s = 3600
+    first_hash = service.withdraw_with_retries(service.build_withdrawal())
+    service.restart_gateway()
+    service.send_transaction(service.build_withdrawal(**HIGH_FEES))
+    service.chain.provider.make_request("evm_mine", [])
+    if not service.chain.provider.make_request(LOOKUP, [first_hash])["result"]:
+        raise KnownIssueError("the second payment has replaced the acknowledged first one")
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_permanent_internal_error_blocks_no_other_payment(service):
+    service.node.faults[SEND] = lambda _: INTERNAL_ERROR
+    data = service.send_transaction(service.build_withdrawal())["error"]["data"]
+    service.node.failing_transactions.add(data["signed"])
+    if "error" in (answer := service.send_transaction(service.build_withdrawal())):
+        assert answer["error"]["data"]["blocked_by"] == data["transaction_id"]
+        raise KnownIssueError("the payment waits for the cancellation of the failed one")

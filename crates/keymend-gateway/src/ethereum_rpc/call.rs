@@ -21,30 +21,55 @@ pub(super) struct Call {
     /// Whether `request` is an unchanged `data.transaction` with a nonce. It then replaces nothing.
     pub(super) is_repetition: bool,
     pub(super) signed: Option<Bytes>,
+    /// Present if `request` is a `data.transaction` with a nonce, changed or not.
+    pub(super) previous_attempt: Option<Attempt>,
     has_own_nonce: bool,
+}
+
+/// What [`REPETITION_FIELD`] has besides the call's ID.
+#[derive(Clone, Debug)]
+pub(super) struct Attempt {
+    digest: B256,
+    signed: Option<Bytes>,
+}
+
+impl Attempt {
+    pub(super) fn compute_hash(&self) -> Option<B256> {
+        self.signed.as_ref().map(keccak256)
+    }
 }
 
 impl Call {
     pub(super) fn from_json(mut value: Value) -> Result<Self> {
         let field = value.as_object_mut().and_then(|fields| fields.remove(REPETITION_FIELD));
         let request = EthereumRequest::from_json(value)?;
-        let (id, has_own_nonce) = (CallId::new(rand::random()), request.nonce.is_some());
-        let mut call = Self { id, request, is_repetition: false, signed: None, has_own_nonce };
+        let has_own_nonce = request.nonce.is_some();
+        let mut call = Self {
+            id: CallId::generate_id(has_own_nonce),
+            request,
+            is_repetition: false,
+            signed: None,
+            previous_attempt: None,
+            has_own_nonce,
+        };
         let Some(field) = field else { return Ok(call) };
         let decode_field = || {
             let bytes = const_hex::decode(field.as_str()?).ok()?;
             let (id, rest) = bytes.split_first_chunk()?;
             let (digest, signed) = rest.split_first_chunk()?;
-            Some((CallId::new(*id), B256::new(*digest), Bytes::copy_from_slice(signed)))
+            let signed = (!signed.is_empty()).then(|| Bytes::copy_from_slice(signed));
+            Some((CallId(*id), Attempt { digest: B256::new(*digest), signed }))
         };
-        let (id, digest, signed) = decode_field().ok_or_else(|| {
+        let (id, attempt) = decode_field().ok_or_else(|| {
             let message = format!("{REPETITION_FIELD} is not the value from data.transaction");
             RpcError::new(INVALID_PARAMS, message)
         })?;
         // A caller that has changed the object, such as its fee, asks for another transaction.
-        if call.compute_digest().is_ok_and(|actual| actual == digest) {
-            (call.id, call.is_repetition) = (id, true);
-            call.signed = Some(signed).filter(|signed| !signed.is_empty());
+        if call.compute_digest().is_ok_and(|actual| actual == attempt.digest) {
+            (call.is_repetition, call.signed) = (true, attempt.signed.clone());
+        }
+        if has_own_nonce {
+            (call.id, call.previous_attempt) = (id, Some(attempt));
         }
         Ok(call)
     }
@@ -60,11 +85,14 @@ impl Call {
             }
         }
         let mut transaction = self.request.to_json();
-        if (self.is_repetition || self.signed.is_some())
-            && let Ok(digest) = self.compute_digest()
-        {
-            let signed = self.signed.clone().unwrap_or_default();
-            let bytes = [&self.id[..], &digest[..], &signed].concat();
+        let attempt = match self.compute_digest() {
+            Ok(digest) if self.is_repetition || self.signed.is_some() => {
+                Some(Attempt { digest, signed: self.signed.clone() })
+            }
+            _ => self.previous_attempt,
+        };
+        if let Some(Attempt { digest, signed }) = attempt {
+            let bytes = [&self.id.0[..], &digest[..], &signed.unwrap_or_default()].concat();
             transaction[REPETITION_FIELD] = const_hex::encode_prefixed(bytes).into();
         }
         if let Some(signed) = &self.signed {

@@ -48,16 +48,33 @@ impl RpcError {
         Self::with_code(INVALID_INPUT, "nonce_used", message)
     }
 
+    /// The node may lack the transaction `hash` with `nonce`, without which it mines no later one.
+    pub(super) fn nonce_blocked(nonce: u64, hash: B256, problem: &str) -> Self {
+        let message = format!(
+            "the Ethereum node has not accepted the earlier transaction {hash} with nonce {nonce}: \
+             {problem}; remove the cause, or cancel it with that nonce and the account itself as `to`"
+        );
+        let error = Self::with_code(RESOURCE_UNAVAILABLE, "nonce_blocked", message);
+        error.with_data("blocked_by", json!(hash)).with_data("blocking_nonce", nonce.into())
+    }
+
     /// Converts the node's answer to `eth_sendRawTransaction`, and keeps its message.
     pub(super) fn into_refusal(self) -> Self {
-        let error = Self::with_code(INVALID_INPUT, "node_refused", self.get_message());
+        let error = match self.is_rate_limit() {
+            true => Self::unavailable(self.get_message()),
+            false => Self::with_code(INVALID_INPUT, "node_refused", self.get_message()),
+        };
         error.with_data("node_error", self.0)
     }
 
-    /// Converts an error of the node while it completes a transaction. It keeps a revert's `data`.
-    pub(super) fn into_node_error(mut self) -> Self {
-        if self.is_transient() {
+    /// Converts an error of the node while it completes a transaction with `method`.
+    pub(super) fn into_node_error(mut self, method: &str) -> Self {
+        if self.is_inconclusive() || self.is_rate_limit() || self.0["code"] == -32005 {
             return Self::unavailable(self.get_message());
+        }
+        // Only a revert's `data` may displace `data.transaction`. A repetition needs no estimate.
+        if method != "eth_estimateGas" && self.0.get("data").is_some_and(|data| !data.is_object()) {
+            self.0["data"] = json!({ "node_data": self.0["data"].take() });
         }
         if self.0["code"] == TRANSACTION_REJECTED {
             self.0["code"] = INVALID_INPUT.into();
@@ -65,11 +82,22 @@ impl RpcError {
         self
     }
 
-    /// Returns whether this is an outage, a rate limit or a timeout, and no verdict of the node.
-    pub(super) fn is_transient(&self) -> bool {
+    /// Returns whether this is an outage or a timeout, after which a call can still take effect.
+    pub(super) fn is_inconclusive(&self) -> bool {
         let code = self.0["code"].as_i64();
-        code.is_some_and(|code| [RESOURCE_UNAVAILABLE.into(), -32005, -32603, 429].contains(&code))
+        code.is_some_and(|code| [RESOURCE_UNAVAILABLE.into(), -32603].contains(&code))
             || self.mentions_any(&["timeout", "timed out", "deadline exceeded", "connection"])
+    }
+
+    pub(super) fn is_rate_limit(&self) -> bool {
+        self.0["code"] == 429
+            || self.0["data"]["http_status"] == 429
+            || self.mentions_any(&["rate limit", "too many requests"])
+    }
+
+    /// Returns whether the node or its proxy has refused the HTTP request itself.
+    pub(super) fn is_http_refusal(&self) -> bool {
+        matches!(self.0["data"]["http_status"].as_u64(), Some(400..=407 | 409..=498))
     }
 
     /// Nodes agree on no codes for these cases, only on parts of their messages.

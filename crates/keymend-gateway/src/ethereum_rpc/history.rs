@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{B128, B256, Bytes, keccak256};
+use alloy_primitives::{B256, Bytes, keccak256};
 
 /// Past either bound, the lowest nonce is forgotten.
 const MAX_ENTRY_COUNT: usize = 10_000;
@@ -12,7 +12,21 @@ const MAX_SIGNED_BYTES: usize = 16 << 20;
 const COUNT_LIFETIME: Duration = Duration::from_secs(60);
 
 /// Identifies one `eth_sendTransaction` across its repetitions. Equal fields do not.
-pub(super) type CallId = B128;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct CallId(pub(super) [u8; 16]);
+
+impl CallId {
+    pub(super) fn generate_id(has_own_nonce: bool) -> Self {
+        let mut bytes: [u8; 16] = rand::random();
+        bytes[0] = has_own_nonce.into();
+        Self(bytes)
+    }
+
+    /// Returns whether the caller chose the nonce, so that the call can be another's fee increase.
+    pub(super) fn has_own_nonce(self) -> bool {
+        self.0[0] != 0
+    }
+}
 
 /// A signed transaction, and the call that it pays.
 #[derive(Clone, Debug)]
@@ -45,6 +59,8 @@ pub(super) struct Entry {
     pub(super) payment: Payment,
     pub(super) status: Status,
     pub(super) sent_at: Instant,
+    /// Whether the node has not accepted the last resend.
+    pub(super) is_blocking: bool,
     /// The entry that has the nonce again if the node refuses this one.
     replaced: Option<Box<Entry>>,
 }
@@ -86,7 +102,13 @@ impl History {
         {
             self.remove_entry(lowest_nonce);
         }
-        let entry = Entry { payment, status: Status::Unknown, sent_at: Instant::now(), replaced };
+        let entry = Entry {
+            payment,
+            status: Status::Unknown,
+            sent_at: Instant::now(),
+            is_blocking: false,
+            replaced,
+        };
         self.insert_entry(nonce, entry);
     }
 
@@ -94,7 +116,21 @@ impl History {
     pub(super) fn raise_status(&mut self, nonce: u64, payment: &Payment, status: Status) {
         if let Some(entry) = self.find_entry(nonce, payment) {
             (entry.status, entry.sent_at) = (entry.status.max(status), Instant::now());
+            entry.is_blocking = false;
             entry.replaced.take_if(|_| status > Status::Unknown);
+        }
+    }
+
+    pub(super) fn mark_blocking(&mut self, nonce: u64, payment: &Payment) {
+        if let Some(entry) = self.find_entry(nonce, payment) {
+            entry.is_blocking = true;
+        }
+    }
+
+    /// Records that a call returns the hash of the accepted payment, without a transmission.
+    pub(super) fn acknowledge_payment(&mut self, nonce: u64, payment: &Payment) {
+        if let Some(entry) = self.find_entry(nonce, payment) {
+            entry.status = Status::Acknowledged;
         }
     }
 

@@ -13,7 +13,7 @@ use super::history::Payment;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The answers to a transaction that the node already has.
+/// The answers to a transaction that the node claims to have. Only a lookup proves that.
 const KNOWN_PHRASES: [&str; 4] =
     ["already known", "alreadyknown", "already imported", "known transaction"];
 /// The answers to a transaction whose nonce is mined or pending.
@@ -55,26 +55,28 @@ impl EthereumNode {
         match (fields.remove("error"), fields.remove("result")) {
             (Some(error @ Value::Object(_)), _) => Err(RpcError(error)),
             (_, Some(result)) => Ok(result),
-            _ => Err(fail(format!("{} answered {status} without a result", self.0))),
+            _ => Err(fail(format!("{} answered {status} without a result", self.0))
+                .with_data("http_status", status.as_u16().into())),
         }
     }
 
     /// Sends `payment`. After any error, it asks whether the node has the transaction nonetheless.
-    pub(super) async fn send_payment(&self, payment: &Payment) -> Outcome {
+    ///
+    /// Without `is_new`, an earlier transmission can still arrive, which a rate limit does not rule out.
+    pub(super) async fn send_payment(&self, payment: &Payment, is_new: bool) -> Outcome {
         let error = match self.call_method("eth_sendRawTransaction", json!([payment.signed])).await
         {
             Ok(Value::String(_)) => return Outcome::Accepted { is_new: true },
             Ok(_) => RpcError::unavailable("eth_sendRawTransaction returned no hash"),
             Err(error) => error,
         };
-        let is_known = match error.mentions_any(&KNOWN_PHRASES) {
-            true => Ok(true),
-            false => self.has_transaction(payment.compute_hash()).await,
-        };
-        match is_known {
+        let may_have_transaction = (error.is_inconclusive() && !error.is_http_refusal())
+            || (error.is_rate_limit() && !is_new)
+            || (error.mentions_any(&KNOWN_PHRASES) && !error.mentions_any(&["unknown"]));
+        match self.has_transaction(payment.compute_hash()).await {
             Ok(true) => Outcome::Accepted { is_new: false },
             Err(error) => Outcome::Unknown(error.get_message().into()),
-            Ok(false) if error.is_transient() => Outcome::Unknown(error.get_message().into()),
+            Ok(false) if may_have_transaction => Outcome::Unknown(error.get_message().into()),
             Ok(false) if error.mentions_any(&USED_NONCE_PHRASES) => Outcome::NonceUsed(error),
             Ok(false) => Outcome::Refused(error),
         }
@@ -82,10 +84,16 @@ impl EthereumNode {
 
     /// Returns whether the transaction `hash` is pending or mined.
     pub(super) async fn has_transaction(&self, hash: B256) -> Result<bool> {
-        match self.call_method("eth_getTransactionByHash", json!([hash])).await {
-            Ok(transaction) => Ok(!transaction.is_null()),
-            Err(error) => Err(RpcError::unavailable(error.get_message())),
-        }
+        Ok(!self.fetch_transaction(hash).await?.is_null())
+    }
+
+    pub(super) async fn is_mined(&self, hash: B256) -> Result<bool> {
+        Ok(self.fetch_transaction(hash).await?["blockNumber"].is_string())
+    }
+
+    async fn fetch_transaction(&self, hash: B256) -> Result<Value> {
+        let result = self.call_method("eth_getTransactionByHash", json!([hash])).await;
+        result.map_err(|error| RpcError::unavailable(error.get_message()))
     }
 
     pub(super) async fn fetch_pending_count(&self, address: Address) -> Result<u64> {
@@ -141,16 +149,18 @@ impl EthereumNode {
 
     /// Returns `None` on a chain without EIP-1559.
     async fn fetch_base_fee(&self) -> Result<Option<Quantity>> {
-        let block = self.call_method("eth_getBlockByNumber", json!(["latest", false])).await;
-        let block = block.map_err(RpcError::into_node_error)?;
+        let block = self.fetch_value("eth_getBlockByNumber", json!(["latest", false])).await?;
         let fee = &block["baseFeePerGas"];
         let has_fee = !(block.is_object() && fee.is_null());
         has_fee.then(|| parse_quantity("baseFeePerGas", fee)).transpose()
     }
 
     async fn fetch_quantity(&self, method: &str, params: Value) -> Result<Quantity> {
-        let value = self.call_method(method, params).await.map_err(RpcError::into_node_error)?;
-        parse_quantity(method, &value)
+        parse_quantity(method, &self.fetch_value(method, params).await?)
+    }
+
+    async fn fetch_value(&self, method: &str, params: Value) -> Result<Value> {
+        self.call_method(method, params).await.map_err(|error| error.into_node_error(method))
     }
 }
 

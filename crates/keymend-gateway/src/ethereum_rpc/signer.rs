@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::call::Call;
+use super::call::{Attempt, Call};
 use super::error::{INVALID_PARAMS, Result, RpcError, run_until_stopped};
 use super::history::{Entry, History, Payment, Status};
 use super::node::{EthereumNode, Outcome};
@@ -103,7 +103,7 @@ impl Signer {
         let transmission = tokio::spawn(async move {
             let _guard = guard;
             let outcome = tokio::select! {
-                outcome = node.send_payment(&payment) => outcome,
+                outcome = node.send_payment(&payment, is_new) => outcome,
                 () = async { stop.cancelled().await; sleep(STOP_TIMEOUT).await } => {
                     Outcome::Unknown("the gateway stops, and the Ethereum node has not answered".into())
                 }
@@ -120,7 +120,7 @@ impl Signer {
         call: &mut Call,
     ) -> Result<(NonceGuard, u64, Claim)> {
         node.fill_request(&mut call.request).await?;
-        if call.request.nonce.is_none() || call.is_repetition {
+        if call.request.nonce.is_none() || call.previous_attempt.is_some() {
             sleep_until(self.ready_at).await;
         }
         let guard = self.lock_nonces(wallet, call.request.nonce.is_none()).await?;
@@ -131,7 +131,7 @@ impl Signer {
             None => self.find_next_nonce(node).await?,
         };
         call.request.nonce = Some(Quantity(U256::from(nonce)));
-        if call.is_repetition
+        if call.previous_attempt.is_some()
             && let Some(hash) = self.check_repetition(node, nonce, call).await?
         {
             return Ok((guard, nonce, Claim::Accepted(hash)));
@@ -188,6 +188,8 @@ impl Signer {
     }
 
     /// Returns the lowest free nonce, after sending the payments below it that the node may lack.
+    ///
+    /// It fails unless the node then has each of their nonces, since a gap holds up all later ones.
     async fn find_next_nonce(&self, node: &EthereumNode) -> Result<u64> {
         let mut nonce = node.fetch_pending_count(self.address).await?;
         let count = self.history.lock().record_count(nonce);
@@ -195,16 +197,16 @@ impl Signer {
         let mut may_be_dropped = true;
         loop {
             nonce = self.history.lock().skip_foreign_nonces(nonce, count);
-            let Some(Entry { payment, status, sent_at, .. }) =
+            let Some(Entry { payment, status, sent_at, is_blocking, .. }) =
                 self.history.lock().get_entry(nonce).cloned()
             else {
                 return Ok(nonce);
             };
             may_be_dropped &= sent_at.elapsed() > RESEND_DELAY;
-            if may_be_dropped || status == Status::Unknown {
-                let outcome = node.send_payment(&payment).await;
+            if may_be_dropped || is_blocking || status == Status::Unknown {
+                let outcome = node.send_payment(&payment, false).await;
                 may_be_dropped &= matches!(outcome, Outcome::Accepted { is_new: true });
-                let mut history = self.history.lock();
+                let (mut history, hash) = (self.history.lock(), payment.compute_hash());
                 match (outcome, status) {
                     (Outcome::Accepted { .. }, _) => {
                         history.raise_status(nonce, &payment, Status::Accepted);
@@ -213,35 +215,51 @@ impl Signer {
                         history.release_nonce(nonce, &payment);
                         continue;
                     }
-                    (Outcome::Unknown(problem), Status::Unknown) => {
-                        let message = format!("the transaction with nonce {nonce}: {problem}");
-                        return Err(RpcError::unavailable(message));
+                    (Outcome::Refused(error), _) => {
+                        history.mark_blocking(nonce, &payment);
+                        return Err(RpcError::nonce_blocked(nonce, hash, error.get_message()));
                     }
-                    _ => history.raise_status(nonce, &payment, status),
+                    (Outcome::Unknown(problem), _) => {
+                        history.mark_blocking(nonce, &payment);
+                        return Err(RpcError::nonce_blocked(nonce, hash, &problem));
+                    }
+                    (Outcome::NonceUsed(_), _) => history.raise_status(nonce, &payment, status),
                 }
             }
             nonce += 1;
         }
     }
 
-    /// Asks the node about a repetition that the history lacks. Returns its hash if it was sent.
+    /// Asks the node about the previous attempt of `call`. Returns its hash if that pays `call`.
     async fn check_repetition(
         &self,
         node: &EthereumNode,
         nonce: u64,
         call: &Call,
     ) -> Result<Option<B256>> {
-        let get_owner = || Some(self.history.lock().get_entry(nonce)?.payment.call_id);
-        if get_owner() == Some(call.id) {
-            return Ok(None);
+        let get_owner = || Some(self.history.lock().get_entry(nonce)?.payment.clone());
+        let previous_hash = call.previous_attempt.as_ref().and_then(Attempt::compute_hash);
+        if let Some(owner) = get_owner().filter(|owner| owner.call_id == call.id) {
+            // The chain can have mined the previous attempt instead of its replacement.
+            return match previous_hash.filter(|hash| *hash != owner.compute_hash()) {
+                Some(hash) if call.is_repetition && node.is_mined(hash).await? => Ok(Some(hash)),
+                _ => Ok(None),
+            };
         }
         let count = node.fetch_pending_count(self.address).await?;
         let is_used = nonce < self.history.lock().record_count(count);
-        if let Some(hash) = call.build_payment()?.map(|payment| payment.compute_hash())
+        if let Some(hash) = previous_hash
             && is_used
             && node.has_transaction(hash).await?
         {
-            return Ok(Some(hash));
+            return match call.is_repetition {
+                true => Ok(Some(hash)),
+                // A changed object may replace its own transaction.
+                false if get_owner().is_none() => Ok(None),
+                false => {
+                    Err(RpcError::nonce_used(nonce, format!("this call's transaction {hash}")))
+                }
+            };
         }
         match is_used && get_owner().is_none() {
             true => {
@@ -257,11 +275,17 @@ impl Signer {
         let (mut new_payment, digest) = (call.build_payment()?, call.compute_digest()?);
         if let Some(Entry { payment, status, .. }) = history.get_entry(nonce).cloned() {
             let hash = payment.compute_hash();
-            let is_same_call = match call.is_repetition {
-                true => payment.call_id == call.id,
-                false => payment.digest == digest,
-            };
             let has_same_effect = payment.effect_hash == call.compute_effect_hash();
+            if call.previous_attempt.is_some() && payment.call_id != call.id {
+                // Two calls are distinct payments if the gateway has chosen both nonces.
+                let may_be_paid =
+                    has_same_effect && (payment.call_id.has_own_nonce() || call.id.has_own_nonce());
+                return Err(match may_be_paid {
+                    true => RpcError::nonce_used(nonce, format!("the equal transaction {hash}")),
+                    false => RpcError::nonce_taken(nonce, hash),
+                });
+            }
+            let is_same_call = payment.digest == digest || (call.is_repetition && has_same_effect);
             match (is_same_call, status) {
                 (true, Status::Unknown) => return Ok(Claim::Send { payment, is_new: false }),
                 // This can be a second withdrawal with equal fields.
@@ -271,7 +295,7 @@ impl Signer {
                     return Err(error.with_data("transaction_id", json!(hash)));
                 }
                 (true, _) => {
-                    history.raise_status(nonce, &payment, Status::Acknowledged);
+                    history.acknowledge_payment(nonce, &payment);
                     return Ok(Claim::Accepted(hash));
                 }
                 (false, _) if call.is_repetition => return Err(RpcError::nonce_taken(nonce, hash)),
