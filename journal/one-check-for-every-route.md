@@ -18,14 +18,32 @@ among them an erased key and fenced holders.
 | Certified entry that no voter locks | The nodes have lost it. It does not expire, and is compared with their state only if that has diverged. Rotations as for a lock |
 
 The changes of one delivery are checked in turn, restrictions first, each against the nodes' state with those that have passed.
-A failing change is withheld with its entry and that entry's descendants. Their other changes count as uncommitted, so a revocation behind a failing replacement still spreads.
+A failing change is withheld with its entry and that entry's descendants. A file keeps the certificate of an entry with a child only if it changes the voters, so the
+ancestors back to the last such entry cannot be delivered either. The other changes of all these entries count as uncommitted. Three rules limit that loss:
+
+- Voters cannot commit an expired policy again, and only retired operators could commit a rotation again. If a lost replacement holds back either, it may fence its running incarnation.
+  The quorum has fenced that incarnation before, and the check of each key's 3 shares still applies.
+- A restriction needs no commit. It still spreads, unless its approvers come from a rotation that stays withheld.
+- No change that needs a commit is delivered while a policy that precedes it in the file's log is withheld. Each is named.
 
 **Why no key is lost.** A node gets a change from a command only after this check has passed against a status query of the nodes' own state. So a fencing leaves 3 shares of each key and hits no running
-node, unless its approvers accepted that. A destruction passes only if the command was asked for it: `key destroy` of those keys, or `cluster sync` for one in its file.
+node, unless its approvers accepted that or the first rule above applies. A destruction passes only if the command was asked for it: `key destroy` of those keys, or `cluster sync`
+without `--discard-withheld` for one in its file. If the file's merged state does not have all its keys as destroyed, it passes only within certified entries that also have the cancellation.
+It never gets a new entry then, so neither a withheld cancellation nor a split into several entries can separate the two.
 A restriction is in the state against which a lock is checked, so it outdates the lock's changes of its subject.
 
 **Why the log does not fork.** A withheld entry stays in one file. The voters keep their lock on it, so no sibling is committed unless the quorum signs `OverrideLock`. After that, commands withhold the entry for good.
-If a node is started with that file anyway, the fork merges, and a cancellation still outranks its destruction.
+If a node is started with that file anyway, or the entry's command was only paused and now delivers it, the log does fork. The fork merges and raises an alarm, and a cancellation still outranks its destruction.
+So a direct cancellation adds `OverrideLock` only for a lock that destroys one of its own keys, where the key is worth the alarm. A proposal names each reported lock to its approvers.
+
+**Why an inspection can be reused.** An inspection shows which holders lack which shares. It stays an upper bound of that while no node loses a share. It is kept across a new status query only if the cluster state and
+the answering nodes are the same, and each node:
+
+- has the same incarnation, state, faults and store, and no more damage or unrecoverable keys;
+- has run since before the earlier query began, so its counters were not reset;
+- reports that it has every settled share, or has no higher sum of repaired, pending, blocked and unrecoverable keys. Each loss that it detects raises that sum, and creations do not lower it.
+
+Consecutive queries are compared, so the condition covers any age. A loss that its node has not detected escapes a new inspection too. A key created after the inspection began is not inspected, as without reuse, but over a longer time.
 
 ## Options
 
@@ -36,14 +54,17 @@ If a node is started with that file anyway, the fork merges, and a cancellation 
 | A route that returns a node's lock | It would hand the submission signatures of uncommitted changes to anyone. The status names only the digest, and an operator's attempt without changes obtains the rest |
 | Count a lock as unhealthy | Every commit has one for a round trip, and one corrupt node could report one for ever |
 | Withhold all entries of a file if one fails | After a restore of all disks, one replacement would hold back the whole history |
+| Deliver an expired policy without a commit | Nodes take it only with its certificate, from a peer or from their own file |
 | Expire certified changes | A restored cluster could not get back anything older than 7 days |
 
 ## Costs
 
 - A failing lock blocks ordinary changes until the quorum overrides it, also after its mere expiry. It delays a restriction's exit and a replacement by 0.5 s, the wait for a command that may still be running.
-- After a restore, a lost replacement is withheld while the restored old incarnation runs. The operator stops that node, or starts the nodes with the file.
+- After a restore, a lost replacement is withheld while the restored old incarnation runs, unless a policy or rotation needs it. The operator stops that node, or starts the nodes with the file.
 - A command whose file has nothing that the nodes lack does no further work.
 
 ## What stays open
+
+If a lost entry is withheld for another reason, such as a key's third share, a later rotation needs a retired operator's key and must be unexpired, and so must a policy without a certificate. The nodes must then be started with the file.
 
 A node or an SDK that is given a file takes all that it has. A file whose incarnations match no running node reaches none, so its restrictions must be repeated by hand.

@@ -107,12 +107,19 @@ impl ClusterStatus {
     }
 
     /// T8: returns whether the same processes answer as in `earlier`, and none reports a lost share.
-    pub(crate) fn has_shares_of(&self, earlier: &Self) -> bool {
+    ///
+    /// `elapsed_ms` is the time from the start of that query to the end of this one.
+    pub(crate) fn has_shares_of(&self, earlier: &Self, elapsed_ms: u64) -> bool {
+        // Creations can mask a loss in `keys.held`. Repairs cannot mask one in this sum.
+        let count_losses = |NodeStatus { recovery, .. }: &NodeStatus| {
+            recovery.repaired + recovery.pending + recovery.blocked + recovery.unrecoverable
+        };
         let has_shares = |(old, new): (&NodeStatus, &NodeStatus)| {
             (old.incarnation, old.state, old.is_stopping, old.has_lost_store, &old.faults)
                 == (new.incarnation, new.state, new.is_stopping, new.has_lost_store, &new.faults)
                 && old.recovery.has_settled_shares == new.recovery.has_settled_shares
-                && old.recovery.uptime_ms <= new.recovery.uptime_ms
+                && old.recovery.uptime_ms.max(elapsed_ms) <= new.recovery.uptime_ms
+                && (new.recovery.has_settled_shares || count_losses(old) >= count_losses(new))
                 && old.recovery.unrecoverable >= new.recovery.unrecoverable
                 && old.retained_damage >= new.retained_damage
                 && old.keys.held <= new.keys.held
@@ -285,4 +292,26 @@ pub async fn inspect_selected_keys(
     is_selected: impl Fn(&KeyReport) -> bool,
 ) -> Result<Vec<KeyReport>, keymend_client::Error> {
     client.inspect_all_keys(node_id, filter, MAX_PAGE_SIZE, salt, is_selected).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{build_cluster_status, build_state};
+
+    #[test]
+    fn restart_or_masked_loss_outdates_an_inspection() {
+        let build_status = |uptime_ms, held, pending| {
+            let mut cluster_status = build_cluster_status(&build_state());
+            for NodeStatus { recovery, keys, .. } in cluster_status.statuses.values_mut() {
+                (recovery.uptime_ms, keys.held, recovery.pending) = (uptime_ms, held, pending);
+                recovery.has_settled_shares = false;
+            }
+            cluster_status
+        };
+        let earlier = build_status(5_000, 10, 1);
+        assert!(build_status(105_000, 12, 1).has_shares_of(&earlier, 100_000));
+        assert!(!build_status(50_000, 12, 1).has_shares_of(&earlier, 100_000));
+        assert!(!build_status(105_000, 12, 2).has_shares_of(&earlier, 100_000));
+    }
 }

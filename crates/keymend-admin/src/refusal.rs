@@ -103,7 +103,11 @@ pub enum Refusal {
          checks: {reason}. Remove the cause and repeat this command, or abandon that entry with \
          `keymend cluster override-lock {entry}`"
     )]
-    FailedLock { entry: ChangeDigest, reason: String },
+    FailedLock { entry: ChangeDigest, reason: String, destroyed_keys: Vec<KeyId> },
+    #[error("it destroys key_id {key_id}, and another change has cancelled that")]
+    CancelledDestruction { key_id: KeyId },
+    #[error("it follows the policy of change {policy}, which is withheld")]
+    WithheldPolicy { policy: ChangeDigest },
     #[error("it destroys key_id {key_id}, so only {command} completes it")]
     UnrequestedDestruction { key_id: KeyId, command: &'static str },
     #[error("the operators have abandoned the entry {entry} with `keymend cluster override-lock`")]
@@ -131,7 +135,7 @@ pub enum Refusal {
     ConcurrentFencings { digests: Vec<ChangeDigest>, refusal: Box<Refusal> },
     #[error(
         "the approved incarnation of node_id {node_id} still answers; check the ID, and stop that \
-         node or pass --fence-running"
+         node or pass --fence-running to the command that submits its replacement"
     )]
     RunningNode { node_id: NodeId },
     #[error(

@@ -56,8 +56,9 @@ pub(crate) enum Route {
     /// An interrupted command has left it in an entry that voters have locked.
     Lock,
     /// The cluster file has its certified entry, which the nodes have lost, as in a restore. It was
-    /// checked against their state unless that `has_diverged` since.
-    LostEntry { has_diverged: bool },
+    /// checked against their state unless that `has_diverged` since. With `may_fence_running`, it
+    /// may replace an incarnation that answers.
+    LostEntry { has_diverged: bool, may_fence_running: bool },
 }
 
 /// What takes effect before a change, in the same delivery.
@@ -113,7 +114,7 @@ pub(crate) fn plan_routed_change(
     let submitted_at_ms = signed.submission.map(|submission| submission.submitted_at_ms);
     let now_ms = submitted_at_ms.filter(|_| is_lost).unwrap_or(now_ms);
     match (route, &change) {
-        (Route::LostEntry { has_diverged: false }, _) => {}
+        (Route::LostEntry { has_diverged: false, .. }, _) => {}
         // T6: the operators have accepted its omissions with `--allow-omissions`.
         (Route::ClusterFile, Change::Rotation { .. }) => {}
         (Route::Lock | Route::LostEntry { .. }, Change::Rotation { .. }) => {
@@ -183,7 +184,8 @@ pub fn check_approval(
 ) -> Result<(), Refusal> {
     let change = signed.parse_body()?;
     check_expiry(signed, now_ms)?;
-    check_against_state(&change, state, now_ms)?;
+    // T7: only the nodes know whether a destruction in `state` was delivered.
+    check_against_state(&schedule::exclude_late_cancellations(&change, state), state, now_ms)?;
     if overrides.allow_omissions { Ok(()) } else { rotation::check_omissions(&change, state) }
 }
 

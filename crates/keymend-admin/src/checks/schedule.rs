@@ -84,7 +84,7 @@ pub(super) fn exclude_late_cancellations(change: &Change, state: &ClusterState) 
         let is_outranked = |current: KeyStatusRecord| {
             current.status == KeyStatus::Destroyed && current.sequence <= key.sequence
         };
-        key.status == KeyStatus::Enabled
+        key.status <= KeyStatus::Disabled
             && state.find_status_record(&key.key_id).is_some_and(is_outranked)
     };
     let mut others = change.clone();

@@ -8,7 +8,7 @@ use keymend_types::api::NodeStatus;
 use keymend_types::cluster::{ClusterState, CommitStep, Committer, SignedChange};
 
 use super::attestation::is_omission_attested;
-use super::delayed::Intent;
+use super::delayed::{Intent, list_destroyed_keys};
 use super::withheld::exclude_changes;
 use super::{MAX_STATUS_AGE, Session};
 use crate::checks::preconditions::check_against_state;
@@ -233,8 +233,12 @@ impl Session {
         intent: Intent<'_>,
     ) -> Result<()> {
         let entry = entry.compute_digest();
-        (self.require_delayed_changes(changes, Route::Lock, intent).await)
-            .map_err(|error| Refusal::FailedLock { entry, reason: format_error(&error) })?;
+        if let Err(error) = self.require_delayed_changes(changes, Route::Lock, intent).await {
+            let bodies = Vec::from_iter(changes.iter().flat_map(SignedChange::parse_body));
+            let destroyed_keys = bodies.iter().flat_map(list_destroyed_keys).collect();
+            let reason = format_error(&error);
+            return Err(Refusal::FailedLock { entry, reason, destroyed_keys }.into());
+        }
         self.report_note(format_args!("Finishing the entry {entry} of another command."));
         Ok(())
     }

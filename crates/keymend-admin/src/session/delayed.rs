@@ -18,9 +18,11 @@ use crate::{Error, Overrides, Refusal, Result, get_unix_time_ms};
 pub(super) enum Intent<'a> {
     /// To deliver the cluster file.
     Sync,
+    /// Likewise, but without its destructions.
+    SyncWithoutDestructions,
     /// To submit this change.
     Change(&'a Change),
-    /// Neither.
+    /// None of these.
     Other,
 }
 
@@ -44,7 +46,7 @@ impl Intent<'_> {
     }
 }
 
-fn list_destroyed_keys(change: &Change) -> impl Iterator<Item = KeyId> {
+pub(super) fn list_destroyed_keys(change: &Change) -> impl Iterator<Item = KeyId> {
     change.get_records().iter().filter_map(|record| match record {
         Record::KeyStatus(key) if key.status == KeyStatus::Destroyed => Some(key.key_id),
         _ => None,
@@ -110,7 +112,8 @@ impl Session {
         if list_schedules(change).next().is_some() {
             snapshot.node_time_ms = self.fetch_node_time_ms().await;
         }
-        let fence_running = self.may_fence_running(change, intent);
+        let fence_running = self.may_fence_running(change, intent)
+            || matches!(route, Route::LostEntry { may_fence_running: true, .. });
         let overrides = Overrides { fence_running, skip_host_check: true, ..Overrides::default() };
         let plan_change = |snapshot: &_| {
             plan_routed_change(snapshot, predecessors, signed, route, overrides, get_unix_time_ms())

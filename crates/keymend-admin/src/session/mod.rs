@@ -7,6 +7,7 @@ mod concurrency;
 mod delayed;
 mod delivery;
 mod effects;
+mod entries;
 mod evidence;
 mod exposure;
 mod fencing;
@@ -89,6 +90,8 @@ pub struct Session {
     opened_at: Instant,
     /// The wall clock also advances while the machine is suspended.
     queried_at_ms: u64,
+    /// When the status query began.
+    query_started_at_ms: u64,
 }
 
 type ShareRisks = BTreeMap<BTreeSet<NodeId>, Result<ShareRisk, String>>;
@@ -121,6 +124,7 @@ impl Session {
             cluster_status: status.map(Arc::new),
             share_risks: Arc::default(),
             opened_at: Instant::now(),
+            query_started_at_ms: 0,
             queried_at_ms: get_unix_time_ms(),
         }
     }
@@ -140,8 +144,9 @@ impl Session {
     async fn query_nodes_keeping_risks(&self) -> Result<Self> {
         let session = self.query_nodes().await?;
         let statuses = self.get_cluster_status().zip(session.get_cluster_status());
+        let elapsed_ms = session.queried_at_ms.abs_diff(self.query_started_at_ms);
         if self.initial_state.get_digest() == session.initial_state.get_digest()
-            && statuses.is_some_and(|(earlier, later)| later.has_shares_of(earlier))
+            && statuses.is_some_and(|(earlier, later)| later.has_shares_of(earlier, elapsed_ms))
         {
             let mut share_risks = self.share_risks.lock().clone();
             share_risks.retain(|_, result| result.is_ok());
@@ -160,7 +165,7 @@ impl Session {
     }
 
     async fn query_nodes(&self) -> Result<Self> {
-        let state = self.get_state();
+        let (state, query_started_at_ms) = (self.get_state(), get_unix_time_ms());
         let cluster_status = ClusterStatus::fetch_status(&self.client).await;
         if let (true, Some((node_id, error))) =
             (cluster_status.statuses.is_empty(), cluster_status.errors.first_key_value())
@@ -181,6 +186,7 @@ impl Session {
             initial_state: self.get_state(),
             share_risks: Arc::default(),
             queried_at_ms: get_unix_time_ms(),
+            query_started_at_ms,
             ..self.clone()
         })
     }

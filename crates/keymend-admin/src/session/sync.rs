@@ -24,14 +24,30 @@ impl Session {
     ///
     /// The result is an error unless every node then has the state of the cluster file.
     pub async fn sync_nodes(&self, keys: &[impl OperatorKey]) -> (Delivery, Result<()>) {
-        let (delivery, result) = self.run_sync_pass(keys, &self.initial_state).await;
+        self.run_sync_passes(keys, Intent::Sync).await
+    }
+
+    /// P10: like [`Self::sync_nodes`], but withholds each destruction that only the cluster file has.
+    pub async fn sync_without_destructions(
+        &self,
+        keys: &[impl OperatorKey],
+    ) -> (Delivery, Result<()>) {
+        self.run_sync_passes(keys, Intent::SyncWithoutDestructions).await
+    }
+
+    async fn run_sync_passes(
+        &self,
+        keys: &[impl OperatorKey],
+        intent: Intent<'_>,
+    ) -> (Delivery, Result<()>) {
+        let (delivery, result) = self.run_sync_pass(keys, &self.initial_state, intent).await;
         // T13: a restriction from an outdated file is withheld until entry 0 precedes it.
         if result.is_err()
             && self.initial_state.get_log_heads().is_empty()
             && !self.get_state().get_log_heads().is_empty()
             && let Ok(session) = self.query_nodes().await
         {
-            return session.run_sync_pass(keys, &self.initial_state).await;
+            return session.run_sync_pass(keys, &self.initial_state, intent).await;
         }
         (delivery, result)
     }
@@ -41,13 +57,12 @@ impl Session {
         &self,
         keys: &[impl OperatorKey],
         previous: &ClusterState,
+        intent: Intent<'_>,
     ) -> (Delivery, Result<()>) {
-        let (mut session, file_changes) =
-            (self.clone(), self.check_file_changes(Intent::Sync).await);
+        let (mut session, file_changes) = (self.clone(), self.check_file_changes(intent).await);
         let mut commit_result = Ok(());
         if !keys.is_empty() && !session.precedes_log() {
-            commit_result =
-                session.commit_file_changes(&file_changes, None, Intent::Sync, keys).await;
+            commit_result = session.commit_file_changes(&file_changes, None, intent, keys).await;
         }
         let sender = session.exclude_withheld(&file_changes).await;
         let mut delivery = sender.deliver_state(None).await;
@@ -61,6 +76,9 @@ impl Session {
             if keys.is_empty() {
                 self.report_note(describe_locked_entries(&locked_entries));
             }
+        }
+        if let (Err(error), false) = (&commit_result, file_changes.withheld.is_empty()) {
+            self.report_warning(format_error(error));
         }
         let result = (session.save_state())
             .and_then(|()| file_changes.require_deliverable())
@@ -79,11 +97,12 @@ impl Session {
     }
 
     /// Deletes the changes from the cluster file that no reachable node has, and that fail their
-    /// checks or that a rotation has omitted. Returns the reasons, unless there are none.
+    /// checks, that destroy keys or that a rotation has omitted.
+    /// Returns the reasons, unless there are none.
     ///
     /// This session must not be used afterwards, since it would add them again.
     pub async fn discard_withheld_changes(self) -> Result<Option<String>> {
-        let file_changes = self.check_file_changes(Intent::Sync).await;
+        let file_changes = self.check_file_changes(Intent::SyncWithoutDestructions).await;
         let is_clean = file_changes.withheld.is_empty() && self.check_dropped_changes(None).is_ok();
         let Some(path) = self.options.cluster_file.as_ref().filter(|_| !is_clean) else {
             return Ok(None);
@@ -122,7 +141,7 @@ impl Session {
                 changes.push(own.clone());
             }
         }
-        if matches!(intent, Intent::Sync) {
+        if matches!(intent, Intent::Sync | Intent::SyncWithoutDestructions) {
             changes.extend(nodes.list_forced_changes());
         }
         // T13: a change that follows a restriction of its subject ends it.

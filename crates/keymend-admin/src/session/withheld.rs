@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_client::Client;
 use keymend_types::ChangeDigest;
-use keymend_types::cluster::{Admission, Change, ClusterState, KeyStatus, Record, SignedChange};
+use keymend_types::cluster::{Change, ClusterState, KeyStatus, Record, SignedChange};
 
 use super::delayed::Intent;
+use super::entries::{CheckedEntries, has_policy};
 use super::{Session, SessionOptions};
-use crate::checks::{Predecessors, Route};
+use crate::checks::Route;
 use crate::cluster_status::ClusterStatus;
 use crate::text::format_error;
-use crate::{Refusal, Result};
+use crate::{Refusal, Result, get_unix_time_ms};
 
 /// The changes of the cluster file that no reachable node has.
 #[derive(Default)]
@@ -19,7 +20,9 @@ pub(super) struct FileChanges {
     /// Those that must not be delivered, each with the reason. Their entries, and the descendants
     /// of those, are not delivered either.
     pub(super) withheld: BTreeMap<ChangeDigest, String>,
-    /// The others, if they need a new entry.
+    /// The entries that are not delivered, also those whose certificate only a descendant has.
+    dropped_entries: BTreeSet<ChangeDigest>,
+    /// The other changes, if they need a new entry.
     pub(super) undelivered: Vec<SignedChange>,
     /// A session with what the nodes have, and with the deliverable entries and restrictions. It is
     /// absent if the nodes have everything.
@@ -82,12 +85,14 @@ impl Session {
     /// Checks each change of the cluster file that no reachable node has, with or without an entry.
     pub(super) async fn check_file_changes(&self, intent: Intent<'_>) -> FileChanges {
         let Some(nodes) = self.open_node_session().await else { return FileChanges::default() };
-        let mut predecessors = Predecessors::new(&nodes.get_state());
-        let (items, mut withheld) =
-            self.check_file_entries(&nodes, &mut predecessors, intent).await;
-        // An entry is dropped here if only a withheld descendant has its certificate.
-        predecessors.state = (*nodes.get_state()).clone();
-        let mut items = predecessors.state.merge_history(&items, Admission::Pending).accepted;
+        let CheckedEntries { mut predecessors, mut items, mut withheld } =
+            self.select_file_entries(&nodes, intent).await;
+        let entries = self.initial_state.list_log_changes().filter(|signed| signed.is_entry());
+        let mut dropped_entries: BTreeSet<_> = entries.map(SignedChange::compute_digest).collect();
+        dropped_entries.retain(|digest| predecessors.state.get_log_entry(digest).is_none());
+        for (digest, reason) in self.list_cancelled_destructions(&predecessors.state) {
+            withheld.entry(digest).or_insert(reason);
+        }
         // The changes of the remaining entries count as uncommitted, so their restrictions still spread.
         let mut undelivered = Vec::new();
         for (digest, signed) in self.initial_state.get_changes() {
@@ -101,6 +106,7 @@ impl Session {
             .check_delayed_changes(&mut predecessors, &undelivered, |_| Route::ClusterFile, intent)
             .await;
         withheld.extend(errors.iter().map(|(digest, error)| (*digest, format_error(error))));
+        self.withhold_policy_successors(&undelivered, &mut withheld);
         undelivered.retain(|signed| !withheld.contains_key(&signed.compute_digest()));
         // T13: a change that follows a restriction of its subject ends it.
         let is_restriction =
@@ -110,74 +116,34 @@ impl Session {
         });
         items.extend(undelivered.iter().take_while(|signed| is_restriction(signed)).cloned());
         nodes.client.merge_changes(&items);
-        FileChanges { withheld, undelivered, node_session: Some(nodes) }
+        FileChanges { withheld, dropped_entries, undelivered, node_session: Some(nodes) }
     }
 
-    /// Checks the certified entries that `nodes` lack. Returns those that pass, with their changes,
-    /// and the reason for each withheld change.
-    async fn check_file_entries(
+    /// Withholds each of `undelivered` that needs a commit, and that the file's log does not list
+    /// before every `withheld` policy. A grant would otherwise take effect without that policy.
+    fn withhold_policy_successors(
         &self,
-        nodes: &Self,
-        predecessors: &mut Predecessors,
-        intent: Intent<'_>,
-    ) -> (Vec<SignedChange>, BTreeMap<ChangeDigest, String>) {
-        let (state, node_state) = (&self.initial_state, nodes.get_state());
-        let (mut items, mut withheld, mut passed) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
-        let is_missing = |digest: &ChangeDigest| node_state.get_log_entry(digest).is_none();
-        let mut entries = Vec::from_iter(state.list_log_changes());
-        entries.retain(|signed| signed.is_entry() && is_missing(&signed.compute_digest()));
-        if entries.is_empty() {
-            return (items, withheld);
+        undelivered: &[SignedChange],
+        withheld: &mut BTreeMap<ChangeDigest, String>,
+    ) {
+        let state = &self.initial_state;
+        let entries = state.list_log_changes().filter_map(|signed| signed.parse_entry().ok());
+        let listed: Vec<_> = entries.flat_map(|entry| entry.changes).collect();
+        let is_withheld_policy = |digest: &ChangeDigest| {
+            let signed = state.get_changes().get(digest).filter(|_| withheld.contains_key(digest));
+            signed.is_some_and(|signed| signed.parse_body().is_ok_and(|body| has_policy(&body)))
+        };
+        let Some(index) = listed.iter().position(is_withheld_policy) else { return };
+        let earlier = BTreeSet::from_iter(&listed[..index]);
+        let reason = Refusal::WithheldPolicy { policy: listed[index] }.to_string();
+        for signed in undelivered {
+            let digest = signed.compute_digest();
+            if !earlier.contains(&digest)
+                && !signed.parse_body().is_ok_and(|change| change.is_pending_kind())
+            {
+                withheld.entry(digest).or_insert_with(|| reason.clone());
+            }
         }
-        let overridden = list_overridden_entries(&node_state);
-        let has_diverged = state.get_log_heads().len() > 1
-            || node_state.list_uncommitted_changes().any(|(other, _)| !state.is_committed(&other))
-            || (node_state.get_changes().keys()).any(|key| !state.get_changes().contains_key(key));
-        for signed in entries {
-            let (digest, Ok(entry)) = (signed.compute_digest(), signed.parse_entry()) else {
-                continue;
-            };
-            let changes = entry.changes.iter().filter_map(|key| state.get_changes().get(key));
-            let changes: Vec<_> = changes.cloned().collect();
-            if overridden.contains(&digest) {
-                let is_abandoned = |signed: &&SignedChange| {
-                    !node_state.get_changes().contains_key(&signed.compute_digest())
-                        && !signed.parse_body().is_ok_and(|change| change.is_restriction())
-                };
-                let digests = changes.iter().filter(is_abandoned).map(SignedChange::compute_digest);
-                let reason = Refusal::OverriddenEntry { entry: digest }.to_string();
-                withheld.extend(digests.chain([digest]).map(|key| (key, reason.clone())));
-                continue;
-            }
-            if entry.parents.iter().any(|parent| is_missing(parent) && !passed.contains(parent)) {
-                continue;
-            }
-            let is_locked = (nodes.cluster_status.iter()).any(|status| {
-                status.statuses.values().any(|node| node.locked_entry == Some(digest))
-            });
-            // A locked entry has never taken effect. Yet no rotation or policy with a certificate expires.
-            let select_route = |change: &Change| {
-                let can_expire = !matches!(change, Change::Rotation { .. })
-                    && (!change.is_pending_kind() || is_replacement(change));
-                match is_locked && can_expire {
-                    true => Route::ClusterFile,
-                    false => Route::LostEntry { has_diverged },
-                }
-            };
-            let mut extended = predecessors.clone();
-            let errors =
-                nodes.check_delayed_changes(&mut extended, &changes, select_route, intent).await;
-            if errors.is_empty() {
-                *predecessors = extended;
-                passed.insert(digest);
-                items.extend(
-                    entry.changes.iter().flat_map(|key| state.get_portable_change(key)).cloned(),
-                );
-                items.push(signed.clone());
-            }
-            withheld.extend(errors.iter().map(|(digest, error)| (*digest, format_error(error))));
-        }
-        (items, withheld)
     }
 
     /// Returns the merged state without the withheld changes of `file_changes`.
@@ -187,7 +153,11 @@ impl Session {
         let Some(nodes) = nodes else { return (*self.get_state()).clone() };
         let (mut state, mut changes) =
             ((*nodes.get_state()).clone(), self.get_state().list_portable_changes());
-        changes.retain(|signed| !file_changes.withheld.contains_key(&signed.compute_digest()));
+        changes.retain(|signed| {
+            let digest = signed.compute_digest();
+            !file_changes.withheld.contains_key(&digest)
+                && !file_changes.dropped_entries.contains(&digest)
+        });
         state.merge_changes(&changes);
         state
     }
@@ -232,18 +202,12 @@ impl Session {
         let options = SessionOptions { cluster_file: None, ..self.options.clone() };
         let client = Client::new(state, None, options.client_options.clone());
         client.require_commits();
+        let query_started_at_ms = get_unix_time_ms();
         let cluster_status = ClusterStatus::fetch_status(&client).await;
-        Self { overrides: self.overrides, ..Self::new(client, options, Some(cluster_status)) }
+        Self {
+            overrides: self.overrides,
+            query_started_at_ms,
+            ..Self::new(client, options, Some(cluster_status))
+        }
     }
-}
-
-fn list_overridden_entries(state: &ClusterState) -> BTreeSet<ChangeDigest> {
-    let mut entries = BTreeSet::new();
-    for change in state.get_changes().values().filter_map(|signed| signed.parse_body().ok()) {
-        entries.extend(change.get_records().iter().filter_map(|record| match record {
-            Record::OverrideLock(entry) => Some(*entry),
-            _ => None,
-        }));
-    }
-    entries
 }

@@ -194,8 +194,9 @@ impl ApprovalArguments {
         }
     }
 
-    /// P10: neither a withheld change nor a failing lock blocks the cancellation of a destruction.
-    /// Its approvers abandon such a lock in the same change.
+    /// P10: neither a withheld change nor the locked destruction of its own keys blocks a cancellation.
+    /// Its approvers abandon such a lock in the same change. An override of a running command's lock
+    /// can fork the log, so any other one needs `cluster override-lock`.
     async fn apply_cancellation(
         &self,
         context: &Context,
@@ -216,12 +217,17 @@ impl ApprovalArguments {
         let result =
             self.approve_change(context, &session, session.build_change(records.clone())).await;
         let error = result.as_ref().err().and_then(|error| error.downcast_ref());
-        let Some(Error::Refused(Refusal::FailedLock { entry, reason })) = error else {
+        let Some(Error::Refused(Refusal::FailedLock { entry, reason, destroyed_keys })) = error
+        else {
             return result;
         };
-        context.output.print_note(format_args!(
-            "Abandoning the entry {entry} of an interrupted command: {reason}."
-        ));
+        let is_destroyed = |record: &Record| matches!(record, Record::KeyStatus(key) if destroyed_keys.contains(&key.key_id));
+        if !records.iter().any(is_destroyed) {
+            return result;
+        }
+        context
+            .output
+            .print_note(format_args!("Abandoning the entry {entry} of another command: {reason}."));
         records.push(Record::OverrideLock(*entry));
         self.approve_change(context, &session, session.build_change(records)).await
     }

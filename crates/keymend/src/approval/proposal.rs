@@ -65,7 +65,11 @@ impl ProposalLocation {
             Some(applied) => Some(SignedChange { submission: None, ..applied.clone() }),
             None => session.fetch_proposals().await?.get_proposal(digest).cloned(),
         };
-        let signed = signed.ok_or_else(|| {
+        let has_full_digest = |signed: &SignedChange| match self {
+            Self::FullDigest(expected) => signed.compute_full_digest() == *expected,
+            _ => true,
+        };
+        let signed = signed.filter(has_full_digest).ok_or_else(|| {
             Failure::Refused(format!(
                 "no reachable node has {self}; it has expired, or all have restarted since its publication"
             ))

@@ -12,7 +12,7 @@ use crate::support::{APPROVAL, BINARY, Workspace, check_output, wait_until};
 
 const FIXTURE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/format-1-governance");
-const NEW_APPROVAL: &str = "--operator-key operator-5.key --operator-key operator-6.key";
+pub const NEW_APPROVAL: &str = "--operator-key operator-5.key --operator-key operator-6.key";
 
 fn copy_fixture() -> Workspace {
     let workspace = Workspace::new();
@@ -23,7 +23,7 @@ fn copy_fixture() -> Workspace {
 }
 
 /// Returns the command that rotates to the new operators 5 and 6, without approvals.
-fn build_rotation(workspace: &Workspace) -> String {
+pub fn build_rotation(workspace: &Workspace) -> String {
     let [fifth, sixth] =
         [5, 6].map(|index| workspace.run_command(&format!("operator keygen operator-{index}.key")));
     format!("operator rotate --operator {fifth} --operator {sixth}")
@@ -50,7 +50,7 @@ async fn cancelled_destruction_from_an_outdated_file_erases_nothing() {
     workspace.run_command(&format!(
         "{outdated} proposal submit --operator-key operator-1.key destroy.proposal --offline"
     ));
-    workspace.expect_error(1, &format!("{outdated} {SYNC}"), "disagree on the history of key");
+    workspace.expect_error(1, &format!("{outdated} {SYNC}"), "another change has cancelled that");
     // The cancellation also outranks a destruction that is committed without any check.
     let state = keymend_api::ClusterFile::load_state(workspace.get_path("outdated.json")).unwrap();
     let (_, destruction) = state.list_uncommitted_changes().next().unwrap();
@@ -223,6 +223,11 @@ async fn sync_names_a_change_of_the_cluster_file_that_the_nodes_refuse() {
         .run_command(&format!("--cluster outdated.json {abandoned} --offline --accept-key-loss"));
     for expected in ["disagree on the history of node 5", "--discard-withheld"] {
         workspace.expect_error(1, "--cluster outdated.json cluster sync", expected);
+    }
+    // This change passes the command's checks, and the nodes refuse it without its commit.
+    workspace.run_command(&format!("layout set-rate 1 --offline {APPROVAL}"));
+    for expected in ["refuse a change of the cluster file", "start no node with"] {
+        workspace.expect_error(4, "cluster sync", expected);
     }
 }
 

@@ -217,3 +217,14 @@ async fn permissions_change_only_if_a_majority_of_the_nodes_answers() {
     workspace.expect_error(1, &format!("{outdated} {enroll} read,sign"), "only 1 of 5 nodes");
     workspace.run_with_code(4, &format!("{outdated} client revoke wallet {APPROVAL}"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn location_is_compared_with_the_full_digest() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let report = workspace.run_json("layout set-rate 1 --publish --operator-key operator-1.key");
+    let digest = report["digest"].as_str().unwrap();
+    workspace.run_command(&format!("proposal show {digest}"));
+    let other = format!("proposal show {}{}", &digest[..32], "0".repeat(32));
+    workspace.expect_error(1, &other, "no reachable node has");
+}

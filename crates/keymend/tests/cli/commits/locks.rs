@@ -89,6 +89,46 @@ async fn destruction_that_only_the_file_has_is_cancelled() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn withheld_destruction_is_discarded_and_not_delivered() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let (key_id, destruction) = schedule_new_key(&workspace);
+    leave_certified_entry(&workspace, vec![destruction]).await;
+    workspace.expect_error(0, "cluster sync --discard-withheld", "Discarded");
+    workspace.run_command("cluster sync");
+    assert_ne!(fetch_node_state(&cluster, 1).await.get_key_status(&key_id), KeyStatus::Destroyed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_overrides_no_lock_of_another_key() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let [(key_id, _), (_, destruction)] = [(); 2].map(|()| schedule_new_key(&workspace));
+    let entry = leave_lock(&workspace, vec![destruction]).await.compute_digest();
+    let cancellation = format!("key enable {key_id} {APPROVAL}");
+    workspace.expect_error(1, &cancellation, &format!("override-lock {entry}"));
+    workspace.run_command(&format!("cluster override-lock {entry} {APPROVAL}"));
+    workspace.run_command(&cancellation);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_is_approved_with_the_file_of_the_undelivered_destruction() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let (key_id, destruction) = schedule_new_key(&workspace);
+    leave_certified_entry(&workspace, vec![destruction]).await;
+    let first_key = "--operator-key operator-1.key";
+    workspace.run_command(&format!("key enable {key_id} --propose enable.proposal {first_key}"));
+    let report = workspace.run_json("proposal show enable.proposal");
+    let digest = report["digest"].as_str().unwrap();
+    workspace.run_command(&format!(
+        "proposal approve enable.proposal --digest {digest} --operator-key operator-2.key"
+    ));
+    workspace.run_command(&format!("proposal submit enable.proposal {first_key}"));
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn certified_replacement_that_only_the_file_has_fences_no_running_node() {
     let workspace = Workspace::new();
     let (cluster, key_id) = start_populated_cluster(&workspace).await;

@@ -1,13 +1,16 @@
 //! P10, T10, T13: the changes of a cluster file that other changes have passed.
 
 use std::process::Command;
+use std::time::Duration;
 
 use keymend_protocol::NodeId;
 use keymend_testbed::LocalCluster;
+use tokio::time::Instant;
 
 use crate::approval::build_enrollment;
 use crate::commits::SYNC;
 use crate::fencing::restart_node;
+use crate::governance::{NEW_APPROVAL, build_rotation};
 use crate::support::{APPROVAL, Workspace};
 
 const OUTDATED: &str = "--cluster outdated.json";
@@ -62,41 +65,160 @@ async fn lost_entries_deliver_their_restrictions_and_fence_no_running_node() {
     assert_eq!(cluster.get_exit_status(NodeId(1)), None);
 }
 
+/// Starts a cluster with one key, and copies its disks. `outdated.json` is the file of that time.
+async fn start_copied_cluster(workspace: &Workspace) -> (LocalCluster, String) {
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.run_command(&format!("{} {APPROVAL}", build_enrollment(workspace, "vendor")));
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    copy_disks(workspace, &cluster, "node", "backup").await;
+    (cluster, key_id)
+}
+
+/// Restores the copied disks and `outdated.json`. Only `lost.json` keeps the later changes.
+async fn restore_disks(workspace: &Workspace, cluster: &LocalCluster) {
+    workspace.write_file("lost.json", workspace.read_file("cluster.json"));
+    workspace.write_file("cluster.json", workspace.read_file("outdated.json"));
+    copy_disks(workspace, cluster, "backup", "node").await;
+}
+
+fn build_replacement(workspace: &Workspace, node_id: u32) -> String {
+    let public_key = workspace.run_command("client keygen host.key");
+    format!(
+        "node approve {node_id} --public-key {public_key} --fence-running --skip-host-check {APPROVAL}"
+    )
+}
+
+/// T7: the stopped holder delays the erasure. The later disabling outdates the cancellation.
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_destruction_is_not_delivered_without_its_cancellation() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let [key_id, other_id] = [(); 2].map(|()| workspace.run_command("key create --scheme ed25519"));
+    let schedule = format!("key schedule-destruction {key_id} --waiting-period 1ms {APPROVAL}");
+    workspace.run_command(&schedule);
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    copy_disks(&workspace, &cluster, "node", "backup").await;
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.run_with_code(4, &format!("key destroy {key_id} {APPROVAL}"));
+    workspace.run_with_code(4, &format!("key enable {key_id} {other_id} {APPROVAL}"));
+    cluster.restart_node(NodeId(5)).await.unwrap();
+    restore_disks(&workspace, &cluster).await;
+    workspace.run_command(&format!("key disable {other_id} {APPROVAL}"));
+
+    let sync = format!("{SYNC} --cluster lost.json");
+    workspace.expect_error(1, &sync, "another change has cancelled that");
+    workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+/// The expired policy needs the last entry's certificate, which a discarded destruction takes along.
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_grant_is_delivered_only_with_its_expired_policy() {
+    for is_replacement in [true, false] {
+        let workspace = Workspace::new();
+        let (cluster, key_id) = start_copied_cluster(&workspace).await;
+        let (cosigner, lifetime_s) = (workspace.run_command("client keygen cosigner.key"), 20);
+        workspace.run_command(&format!(
+            "policy set --key {key_id} --cosigner {cosigner} --expires-in {lifetime_s}s {APPROVAL}"
+        ));
+        let expiry = Instant::now() + Duration::from_secs(lifetime_s);
+        workspace.run_command(&format!("{} {APPROVAL}", build_enrollment(&workspace, "wallet")));
+        if is_replacement {
+            workspace.run_command(&build_replacement(&workspace, 1));
+        } else {
+            let key =
+                format!("{} {APPROVAL}", workspace.run_command("key create --scheme ed25519"));
+            workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1ms"));
+            workspace.run_command(&format!("key destroy {key}"));
+        }
+        restore_disks(&workspace, &cluster).await;
+        tokio::time::sleep_until(expiry).await;
+
+        let sync = format!("{SYNC} --discard-withheld --cluster lost.json");
+        if is_replacement {
+            workspace.expect_error(4, &sync, "fences the replaced");
+        } else {
+            workspace.expect_error(0, &sync, "follows the policy");
+        }
+        assert_eq!(workspace.run_command("client list").contains("wallet"), is_replacement);
+        assert_eq!(workspace.run_command("policy list").contains(&cosigner), is_replacement);
+    }
+}
+
+/// The policy that was set after the restore outdates the lost one.
+#[tokio::test(flavor = "multi_thread")]
+async fn grant_that_follows_a_withheld_policy_is_withheld() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_copied_cluster(&workspace).await;
+    let set_policy = |name: &str| {
+        let cosigner = workspace.run_command(&format!("client keygen {name}.key"));
+        workspace
+            .run_command(&format!("policy set --key {key_id} --cosigner {cosigner} {APPROVAL}"));
+    };
+    set_policy("first");
+    workspace.run_command(&format!("{} {APPROVAL}", build_enrollment(&workspace, "wallet")));
+    restore_disks(&workspace, &cluster).await;
+    set_policy("second");
+    workspace.expect_error(1, &format!("{SYNC} --cluster lost.json"), "follows the policy");
+    assert!(!workspace.run_command("client list").contains("wallet"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_rotation_and_revocation_are_delivered_behind_a_replacement() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_copied_cluster(&workspace).await;
+    workspace.run_command(&build_replacement(&workspace, 1));
+    let rotation = format!("{} {APPROVAL} {NEW_APPROVAL}", build_rotation(&workspace));
+    workspace.run_with_code(4, &rotation);
+    workspace.run_with_code(4, &format!("client revoke vendor {NEW_APPROVAL}"));
+    restore_disks(&workspace, &cluster).await;
+    workspace.expect_error(4, "cluster sync --cluster lost.json", "fences the replaced");
+    assert_eq!(read_client_status(&workspace, "vendor"), "revoked");
+}
+
+/// Revokes, enrolls and, with `outdated.json`, revokes a client before entry 0. Returns its name.
+async fn revoke_with_outdated_file(workspace: &Workspace, cluster: &LocalCluster) -> String {
+    let (state, public_key) =
+        (cluster.get_cluster_state(), cluster.get_client_key().get_public_key());
+    let client = state.get_clients()[&public_key].clone();
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    for grants in [Vec::new(), client.grants] {
+        let record =
+            cluster.get_cluster_state().propose_client(public_key, client.name.clone(), grants);
+        cluster.sign_records(vec![record]).await.unwrap();
+        workspace.run_command("cluster sync");
+    }
+    assert!(workspace.load_state().get_log_heads().is_empty());
+    workspace
+        .run_command(&format!("client revoke {} {OUTDATED} {APPROVAL} --offline", client.name));
+    client.name
+}
+
+async fn restart_with_outdated_file(workspace: &Workspace, cluster: &LocalCluster) {
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    workspace.write_file("cluster.json", workspace.read_file("outdated.json"));
+    cluster.copy_cluster_file(NodeId(1)).unwrap();
+    restart_node(workspace, cluster, 1).await;
+    workspace.run_command("cluster status --wait 5m");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn outdated_revocation_outranks_the_history_in_the_first_entry() {
     for is_started_with_file in [false, true] {
         let workspace = Workspace::new();
         let cluster = workspace.start_cluster(5).await;
-        let (state, public_key) =
-            (cluster.get_cluster_state(), cluster.get_client_key().get_public_key());
-        let client = state.get_clients()[&public_key].clone();
-        workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
-        for grants in [Vec::new(), client.grants] {
-            let record =
-                cluster.get_cluster_state().propose_client(public_key, client.name.clone(), grants);
-            cluster.sign_records(vec![record]).await.unwrap();
-            workspace.run_command("cluster sync");
-        }
-        assert!(workspace.load_state().get_log_heads().is_empty());
-        let revocation = format!("client revoke {} {OUTDATED} {APPROVAL}", client.name);
-        workspace.run_command(&format!("{revocation} --offline"));
+        let name = revoke_with_outdated_file(&workspace, &cluster).await;
         if is_started_with_file {
-            cluster.kill_node(NodeId(1)).await.unwrap();
-            workspace.write_file("cluster.json", workspace.read_file("outdated.json"));
-            cluster.copy_cluster_file(NodeId(1)).unwrap();
-            restart_node(&workspace, &cluster, 1).await;
-            workspace.run_command("cluster status --wait 5m");
+            restart_with_outdated_file(&workspace, &cluster).await;
             workspace.expect_error(1, &format!("{SYNC} {OUTDATED}"), "NOT IN FORCE");
-            workspace.run_command(&revocation);
+            workspace.run_command(&format!("client revoke {name} {OUTDATED} {APPROVAL}"));
         } else {
-            workspace.expect_error(
-                1,
-                &format!("cluster sync {OUTDATED}"),
-                "a later grant outranks",
-            );
+            let sync = format!("cluster sync {OUTDATED}");
+            workspace.expect_error(1, &sync, "a later grant outranks");
             workspace.run_command(&format!("{SYNC} {OUTDATED}"));
         }
-        assert_eq!(read_client_status(&workspace, &client.name), "revoked");
+        assert_eq!(read_client_status(&workspace, &name), "revoked");
     }
 }
 
@@ -184,4 +306,23 @@ async fn offline_cancellation_that_the_destruction_has_passed_is_delivered() {
     workspace.run_with_code(4, &format!("key destroy {key}"));
     workspace.run_with_code(4, &format!("{SYNC} {OUTDATED}"));
     workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: entry 0 buries a revocation from a node's own file")]
+    async fn outdated_revocation_holds_if_a_node_starts_with_it() {
+        let workspace = Workspace::new();
+        let cluster = workspace.start_cluster(5).await;
+        let name = revoke_with_outdated_file(&workspace, &cluster).await;
+        restart_with_outdated_file(&workspace, &cluster).await;
+        workspace.build_command(&format!("{SYNC} {OUTDATED}")).output().unwrap();
+        assert_eq!(
+            read_client_status(&workspace, &name),
+            "revoked",
+            "known issue: entry 0 buries a revocation from a node's own file"
+        );
+    }
 }

@@ -1,0 +1,194 @@
+//! T10: the selection of the cluster file's certified entries that the nodes lack and may get.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use keymend_types::ChangeDigest;
+use keymend_types::cluster::{Admission, Change, ClusterState, KeyStatus, Record, SignedChange};
+
+use super::Session;
+use super::delayed::{Intent, list_destroyed_keys};
+use super::withheld::is_replacement;
+use crate::Refusal;
+use crate::checks::{Predecessors, Route};
+use crate::text::format_error;
+
+pub(super) fn has_policy(change: &Change) -> bool {
+    change.get_records().iter().any(|record| matches!(record, Record::Policy(_)))
+}
+
+/// The result of the checks of the certified entries that the nodes lack.
+pub(super) struct CheckedEntries {
+    /// The nodes' state with the deliverable entries.
+    pub(super) predecessors: Predecessors,
+    /// Those entries and their changes.
+    pub(super) items: Vec<SignedChange>,
+    /// The reason for each withheld change.
+    pub(super) withheld: BTreeMap<ChangeDigest, String>,
+}
+
+impl Session {
+    /// P10: returns the destructions that `state` lacks and that the merged state cancels, with the reasons.
+    pub(super) fn list_cancelled_destructions(
+        &self,
+        state: &ClusterState,
+    ) -> BTreeMap<ChangeDigest, String> {
+        let changes = self.initial_state.get_changes().iter();
+        let missing = changes.filter(|(digest, _)| !state.get_changes().contains_key(digest));
+        let describe_cancellation = |(digest, signed): (&ChangeDigest, &SignedChange)| {
+            let key_id = list_destroyed_keys(&signed.parse_body().ok()?)
+                .find(|key_id| self.initial_state.get_key_status(key_id) != KeyStatus::Destroyed)?;
+            Some((*digest, Refusal::CancelledDestruction { key_id }.to_string()))
+        };
+        missing.filter_map(describe_cancellation).collect()
+    }
+
+    /// Selects the certified entries that `nodes` lack and that can be delivered.
+    ///
+    /// Voters cannot commit an expired policy or a retired operator's rotation again. So a lost
+    /// replacement may fence a running node, but no key's third share, if that delivers more of those.
+    pub(super) async fn select_file_entries(
+        &self,
+        nodes: &Self,
+        intent: Intent<'_>,
+    ) -> CheckedEntries {
+        let count_missing = |checked: &CheckedEntries| {
+            let is_missing = |(digest, signed): &(&ChangeDigest, &SignedChange)| {
+                !checked.predecessors.state.get_changes().contains_key(digest)
+                    && self.initial_state.is_committed(digest)
+                    && signed.parse_body().is_ok_and(|change| {
+                        matches!(change, Change::Rotation { .. }) || has_policy(&change)
+                    })
+            };
+            self.initial_state.get_changes().iter().filter(is_missing).count()
+        };
+        let strict = self.check_entries_and_cancellations(nodes, intent, false).await;
+        if count_missing(&strict) == 0 {
+            return strict;
+        }
+        let fencing = self.check_entries_and_cancellations(nodes, intent, true).await;
+        if count_missing(&fencing) >= count_missing(&strict) {
+            return strict;
+        }
+        self.report_warning(
+            "the nodes have lost a policy or rotation that is certified together with a \
+             replacement; its delivery fences the replaced incarnation, which runs again",
+        );
+        fencing
+    }
+
+    /// P10: a cancelled destruction passes only if the deliverable entries also have its cancellation.
+    async fn check_entries_and_cancellations(
+        &self,
+        nodes: &Self,
+        intent: Intent<'_>,
+        may_fence_running: bool,
+    ) -> CheckedEntries {
+        let mut withheld = BTreeMap::new();
+        let cancelled = self.list_cancelled_destructions(&nodes.get_state());
+        loop {
+            let checked =
+                self.check_file_entries(nodes, intent, may_fence_running, withheld.clone()).await;
+            let state = &checked.predecessors.state;
+            let is_cancellation_missing = |digest: &&ChangeDigest| {
+                let change = state.get_changes().get(*digest).map(SignedChange::parse_body);
+                change.iter().flatten().flat_map(list_destroyed_keys).any(|key_id| {
+                    state.get_key_status(&key_id) == KeyStatus::Destroyed
+                        && self.initial_state.get_key_status(&key_id) != KeyStatus::Destroyed
+                })
+            };
+            let mut digests = cancelled.keys().filter(|digest| !withheld.contains_key(*digest));
+            let Some(digest) = digests.find(is_cancellation_missing) else { return checked };
+            withheld.insert(*digest, cancelled[digest].clone());
+        }
+    }
+
+    /// Checks the certified entries that `nodes` lack. One that lists a `withheld` change fails.
+    async fn check_file_entries(
+        &self,
+        nodes: &Self,
+        intent: Intent<'_>,
+        may_fence_running: bool,
+        mut withheld: BTreeMap<ChangeDigest, String>,
+    ) -> CheckedEntries {
+        let (state, node_state) = (&self.initial_state, nodes.get_state());
+        let mut predecessors = Predecessors::new(&node_state);
+        let (mut items, mut passed) = (Vec::new(), BTreeSet::new());
+        let is_missing = |digest: &ChangeDigest| node_state.get_log_entry(digest).is_none();
+        let mut entries = Vec::from_iter(state.list_log_changes());
+        entries.retain(|signed| signed.is_entry() && is_missing(&signed.compute_digest()));
+        if entries.is_empty() {
+            return CheckedEntries { predecessors, items, withheld };
+        }
+        let overridden = list_overridden_entries(&node_state);
+        let has_diverged = state.get_log_heads().len() > 1
+            || node_state.list_uncommitted_changes().any(|(other, _)| !state.is_committed(&other))
+            || (node_state.get_changes().keys()).any(|key| !state.get_changes().contains_key(key));
+        for signed in entries {
+            let (digest, Ok(entry)) = (signed.compute_digest(), signed.parse_entry()) else {
+                continue;
+            };
+            let changes = entry.changes.iter().filter_map(|key| state.get_changes().get(key));
+            let changes: Vec<_> = changes.cloned().collect();
+            if overridden.contains(&digest) {
+                let is_abandoned = |signed: &&SignedChange| {
+                    !node_state.get_changes().contains_key(&signed.compute_digest())
+                        && !signed.parse_body().is_ok_and(|change| change.is_restriction())
+                };
+                let digests = changes.iter().filter(is_abandoned).map(SignedChange::compute_digest);
+                let reason = Refusal::OverriddenEntry { entry: digest }.to_string();
+                withheld.extend(digests.chain([digest]).map(|key| (key, reason.clone())));
+                continue;
+            }
+            if entry.parents.iter().any(|parent| is_missing(parent) && !passed.contains(parent))
+                || entry.changes.iter().any(|change| withheld.contains_key(change))
+            {
+                continue;
+            }
+            let is_locked = (nodes.cluster_status.iter()).any(|status| {
+                status.statuses.values().any(|node| node.locked_entry == Some(digest))
+            });
+            // A locked entry has never taken effect. Yet no rotation or policy with a certificate expires.
+            let select_route = |change: &Change| {
+                let can_expire = !matches!(change, Change::Rotation { .. })
+                    && (!change.is_pending_kind() || is_replacement(change));
+                match is_locked && can_expire {
+                    true => Route::ClusterFile,
+                    false => Route::LostEntry { has_diverged, may_fence_running },
+                }
+            };
+            let mut extended = predecessors.clone();
+            let errors =
+                nodes.check_delayed_changes(&mut extended, &changes, select_route, intent).await;
+            if errors.is_empty() {
+                predecessors = extended;
+                passed.insert(digest);
+                items.extend(
+                    entry.changes.iter().flat_map(|key| state.get_portable_change(key)).cloned(),
+                );
+                items.push(signed.clone());
+            }
+            withheld.extend(errors.iter().map(|(digest, error)| (*digest, format_error(error))));
+        }
+        // An entry is dropped here, with its changes, if only a withheld descendant has its certificate.
+        let mut certified = (*node_state).clone();
+        certified.merge_history(&items, Admission::Pending);
+        items.retain(|signed| {
+            let digest = signed.compute_digest();
+            certified.is_committed(&digest) || certified.get_log_entry(&digest).is_some()
+        });
+        predecessors.state = (*node_state).clone();
+        let items = predecessors.state.merge_history(&items, Admission::Pending).accepted;
+        CheckedEntries { predecessors, items, withheld }
+    }
+}
+
+fn list_overridden_entries(state: &ClusterState) -> BTreeSet<ChangeDigest> {
+    let mut entries = BTreeSet::new();
+    for change in state.get_changes().values().filter_map(|signed| signed.parse_body().ok()) {
+        entries.extend(change.get_records().iter().filter_map(|record| match record {
+            Record::OverrideLock(entry) => Some(*entry),
+            _ => None,
+        }));
+    }
+    entries
+}
