@@ -65,6 +65,16 @@ pub(super) fn prepare_checkpoint(connection: &Connection) -> Result<()> {
     Ok(connection.execute_batch("UPDATE state SET is_complete = 0, generation = generation + 1")?)
 }
 
+/// Like [`finish_checkpoint`], but fails if a reader keeps the last close's 1 in the main file.
+pub(super) fn wait_for_checkpoint(connection: &Connection) -> Result<()> {
+    let is_busy: bool =
+        connection.query_row("PRAGMA wal_checkpoint(FULL)", [], |row| row.get(0))?;
+    // This also precedes a failure, since the reader's close would otherwise copy the 0.
+    finish_checkpoint(connection)?;
+    ensure!(!is_busy, "another program has an open read transaction on it; end that transaction");
+    Ok(())
+}
+
 pub(super) fn finish_checkpoint(connection: &Connection) -> Result<()> {
     Ok(connection
         .execute_batch("PRAGMA wal_checkpoint(PASSIVE); UPDATE state SET is_complete = 1")?)

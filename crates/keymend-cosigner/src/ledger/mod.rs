@@ -112,7 +112,7 @@ impl Ledger {
             // retry is answered from it.
             checkpoint::prepare_checkpoint(&connection)?;
             connection.execute_batch("COMMIT")?;
-            checkpoint::finish_checkpoint(&connection)?;
+            checkpoint::wait_for_checkpoint(&connection)?;
             let start_uptime_ms: i64 = connection.query_row(
                 "SELECT coalesce(max(uptime_ms), 0) FROM (
                      SELECT uptime_ms FROM spending UNION ALL SELECT uptime_ms FROM approvals UNION ALL

@@ -414,3 +414,17 @@ fn log_of_format_1_beside_a_newer_file_is_refused() {
     let error = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
     assert!(format!("{error:#}").contains("together with its -wal file"), "{error:#}");
 }
+
+#[test]
+fn start_needs_a_complete_checkpoint() {
+    let TestLedger { ledger, directory } = TestLedger::create(&format_rules());
+    ledger.close_file().unwrap();
+    let path = directory.path().join("ledger");
+    let reader = rusqlite::Connection::open(&path).unwrap();
+    reader.execute_batch("BEGIN; SELECT * FROM transactions").unwrap();
+    let error = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
+    assert!(format!("{error:#}").contains("open read transaction"), "{error:#}");
+    drop(reader);
+    let mut ledger = TestLedger::open(directory, &format_rules(), START_MS);
+    assert_eq!(ledger.request_transfer(0, 10, START_MS), "ok");
+}
