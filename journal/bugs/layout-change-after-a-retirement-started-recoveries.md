@@ -16,3 +16,6 @@ The new phase of the simulator found that in 5 of 4,000 seeds.
 
 **Tests.** `repair_schedule::layout_change_after_a_retirement_makes_no_key_pending`. A fifth of the simulator's seeds now make 3 layout changes without a fault, and no node may query an intact key.
 Without this fix and [the next](rechecks-of-unmoved-keys-starved-repairs.md), 100 of 1,000 seeds fail.
+
+That phase first began while frames of an earlier fault were still delayed. In seed 1000573000716, a filter had delayed one `Pull` per second by 55 s, and the `Page` for each failed the check of an idle cluster.
+The phase now begins after the last delayed frame has arrived. Its checks are unchanged.

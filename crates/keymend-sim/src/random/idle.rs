@@ -33,6 +33,8 @@ impl Simulation {
         if !(self.profile.options.seed >> 24).is_multiple_of(SEED_PERIOD) {
             return Ok(());
         }
+        // A frame that is still delayed is a fault that has not ended: its recipient answers it.
+        self.run_for(self.cluster.get_remaining_frame_delay())?;
         let rate = self.cluster.get_cluster_state().get_move_rate().keys_per_second;
         for _ in 0..LAYOUT_CHANGE_COUNT {
             self.set_move_rate(0);
