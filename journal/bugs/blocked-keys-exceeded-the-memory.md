@@ -33,3 +33,5 @@ A key with several or unsettled versions keeps its task, and waits among the [re
 
 **Tests.** In `repair_schedule`: `key_that_waits_for_a_silent_holder_causes_no_queries_until_it_returns`, `many_blocked_keys_are_repaired_in_ranges_when_a_holder_returns`,
 `outdated_shares_wait_for_a_silent_holder_without_queries` and `waiting_key_is_not_forgotten_when_its_answering_holders_lose_their_disks`.
+
+Two of the conditions for a suspension were [too weak at first](suspended-keys-missed-their-holders.md).

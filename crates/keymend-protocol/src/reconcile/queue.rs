@@ -74,7 +74,8 @@ impl Task {
             _ if is_urgent => Lane::Retry,
             KeyState::Blocked(BlockReason::HolderUnreachable(holder))
                 if !context.is_responsive(holder)
-                    && context.links.get_cell_peers().contains(&holder) =>
+                    && context.links.get_cell_peers().contains(&holder)
+                    && (self.has_shown_versions || !self.has_responsive_helpers(context)) =>
             {
                 Lane::Recheck
             }

@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{self, Excluded, Unbounded};
 
+use keymend_crypto::THRESHOLD;
+
 use super::listing::{InventoryClaim, MAX_LISTING_WAIT};
 use super::queue::{Lane, Source};
 use super::task::{Phase, Task};
@@ -124,12 +126,23 @@ impl Suspensions {
 }
 
 impl Task {
+    /// R5: returns whether 3 responsive holders have shown the highest version. A failed repair then
+    /// names only the reason of its last helper set, and another set can succeed at any time.
+    pub(super) fn has_responsive_helpers(&self, context: &Context) -> bool {
+        self.records.last_key_value().is_some_and(|(version, known)| {
+            let helpers = self.list_helpers(*version, known).into_iter();
+            helpers.filter(|helper| context.is_responsive(*helper)).count() >= THRESHOLD
+        })
+    }
+
     /// Returns the suspended form of this task and the holders that it awaits, if no round can have
     /// another result until one of those returns, a peer lists the key, or the entry changes.
+    /// `possible_holders` are those that a round asks.
     fn create_suspension(
         &self,
         context: &Context,
         key_id: &KeyId,
+        possible_holders: impl FnOnce() -> BTreeSet<NodeId>,
     ) -> Option<(SuspendedKey, Vec<NodeId>)> {
         let (KeyState::Blocked(BlockReason::HolderUnreachable(silent_holder)), true) =
             self.get_category()
@@ -160,18 +173,22 @@ impl Task {
         let has_other_work = self.has_damaged_record
             || self.was_unrecoverable
             || self.failed_helpers.is_some()
+            || (!has_share && self.has_responsive_helpers(context))
             || !self.former_holders.is_empty()
             || !self.late_records.is_empty()
             || self.queried_state_tag != context.gossip.get_tag()
             || self.has_shown_versions != has_share;
-        let (mut helper_mask, mut awaited_holders) = (0, vec![silent_holder]);
-        for (offset, holder) in record.holders.into_iter().enumerate() {
-            match self.views.get(&holder).filter(|view| view.is_fresh) {
-                Some(view) => helper_mask |= u8::from(!view.versions.is_empty()) << offset,
-                None if holder != context.id => awaited_holders.push(holder),
-                None => {}
-            }
+        let find_answer = |holder: &NodeId| self.views.get(holder).filter(|view| view.is_fresh);
+        let mut helper_mask = 0;
+        for (offset, holder) in record.holders.iter().enumerate() {
+            let is_helper = find_answer(holder).is_some_and(|view| !view.versions.is_empty());
+            helper_mask |= u8::from(is_helper) << offset;
         }
+        // R6: the answer of a holder in any active layout can complete the round.
+        let awaited_holders: Vec<_> = (possible_holders().into_iter())
+            .filter(|holder| find_answer(holder).is_none() && !context.cluster.is_removed(*holder))
+            .chain([silent_holder])
+            .collect();
         // This node dials its cell peers until they answer.
         let is_silent = |holder: &NodeId| {
             !context.is_responsive(*holder) && context.links.get_cell_peers().contains(holder)
@@ -198,8 +215,9 @@ impl Task {
 impl Reconciler {
     /// Suspends the task of `key_id`, whose round has ended. Returns false if it needs a retry.
     pub(super) fn suspend_task(&mut self, context: &Context, key_id: KeyId) -> bool {
-        let suspension =
-            self.tasks.get(&key_id).and_then(|task| task.create_suspension(context, &key_id));
+        let possible_holders = || self.list_possible_holders(context, &key_id);
+        let suspension = (self.tasks.get(&key_id))
+            .and_then(|task| task.create_suspension(context, &key_id, possible_holders));
         let Some((key, awaited_holders)) = suspension else { return false };
         self.close_task(key_id);
         *self.task_counts.entry((key.get_state(), true)).or_default() += 1;

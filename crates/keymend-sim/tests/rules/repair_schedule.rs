@@ -309,3 +309,62 @@ fn keys_that_a_paused_holder_has_blocked_do_not_wait_for_the_rechecks() {
     let recovery = get_recovery(&cluster, REQUESTER);
     assert_eq!((recovery.blocked, recovery.unrecoverable), (0, lost_count));
 }
+
+/// The last helper set times out on the hanging holder. The others fail only while one helper refuses.
+#[test]
+fn keys_with_three_responsive_helpers_are_repaired_although_a_fourth_hangs() {
+    let (refusing_helper, hanging_helper) = (NodeId(2), NodeId(5));
+    let (mut cluster, key_ids) = start_with_keys(5, 40, Limits::default());
+    let shares = list_all_shares(&cluster, &key_ids);
+    cluster.set_frame_hook(move |sender, _, frame| match &mut frame.message {
+        Message::Repair(RepairMessage::RangeResponse(_)) => keymend_sim::Verdict::Drop,
+        Message::Repair(_) if sender == hanging_helper => keymend_sim::Verdict::Drop,
+        Message::Repair(RepairMessage::Response { contribution, .. })
+            if sender == refusing_helper =>
+        {
+            *contribution = None;
+            keymend_sim::Verdict::Deliver
+        }
+        _ => keymend_sim::Verdict::Deliver,
+    });
+    cluster.replace_node(REQUESTER);
+    cluster.wait_until("all keys are blocked", |cluster| {
+        get_recovery(cluster, REQUESTER).blocked == key_ids.len()
+    });
+    cluster.run_for(5 * SECOND);
+    cluster.pause_node(hanging_helper);
+    cluster.run_for(10 * SECOND);
+    cluster.clear_frame_hook();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(get_recovery(&cluster, REQUESTER).blocked, 0);
+    assert_eq!(list_all_shares(&cluster, &key_ids), shares);
+}
+
+/// R6: a repaired key needs 3 answers in the new layout too, whose added holder has no share yet.
+#[test]
+fn repaired_keys_are_recovered_when_a_holder_of_the_new_layout_answers_again() {
+    for is_paused in [false, true] {
+        let (mut cluster, _) = start_with_keys(5, 20, Limits::default());
+        set_move_rate(&mut cluster, 0);
+        let added = cluster.add_node();
+        cluster.change_layout(&[added], &[]);
+        cluster.run_for(10 * SECOND);
+        cluster.crash_node(NodeId(2));
+        drop_messages(&mut cluster, move |sender, _, message| {
+            sender == added && matches!(message, Message::Reconcile(_))
+        });
+        cluster.replace_node(REQUESTER);
+        cluster.run_for(20 * SECOND);
+        assert!(get_recovery(&cluster, REQUESTER).blocked > 0);
+        // The old link must carry the answers again, since a new one also ends the wait.
+        cluster.set_dials_blocked(true);
+        if is_paused {
+            cluster.pause_node(added);
+            cluster.run_for(4 * SECOND);
+            cluster.resume_node(added);
+        }
+        cluster.clear_frame_hook();
+        cluster.run_for(10 * SECOND);
+        assert_eq!(get_recovery(&cluster, REQUESTER).blocked, 0, "is_paused {is_paused}");
+    }
+}
