@@ -31,6 +31,9 @@ impl Reconciler {
         let resumable = self.tasks.iter().filter(|(_, task)| task.is_resumable());
         let expected_keys = resumable.map(|(key_id, _)| *key_id).collect();
         require_equal("resumable_keys", &self.resumable_keys, &expected_keys)?;
+        let undecided = self.tasks.iter().filter(|(_, task)| task.is_undecided());
+        let expected_keys = undecided.map(|(key_id, _)| *key_id).collect();
+        require_equal("undecided_keys", &self.undecided_keys, &expected_keys)?;
         self.suspensions.check_invariants()?;
         let counts = self.get_task_counts().map(|(state, delays, count)| ((state, delays), count));
         require_equal("task_counts", counts.collect(), expected_counts)?;

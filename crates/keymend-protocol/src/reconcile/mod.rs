@@ -120,6 +120,8 @@ pub(crate) struct Reconciler {
     task_counts: BTreeMap<(KeyState, bool), usize>,
     /// R9: the tasks that a returning holder can resume. A scan of all lost keys stalls the event loop.
     resumable_keys: BTreeSet<KeyId>,
+    /// R9: the tasks that are `pending` or `blocked`, for the same reason.
+    undecided_keys: BTreeSet<KeyId>,
     /// Tasks that wait for more listings, oldest first.
     listed: VecDeque<(Instant, KeyId)>,
     queue: queue::TaskQueue,

@@ -23,7 +23,7 @@ impl Reconciler {
 
     /// Returns the blocked keys whose highest settled version this node may lack.
     pub(crate) fn list_missing_shares(&self, context: &Context) -> impl Iterator<Item = &KeyId> {
-        let tasks = (self.tasks.iter())
+        let tasks = (self.list_undecided_tasks())
             .filter(|(key_id, task)| task.is_blocked_without_share(context, key_id));
         self.suspensions.list_missing_shares().chain(tasks.map(|(key_id, _)| key_id))
     }
@@ -35,7 +35,8 @@ impl Reconciler {
         };
         self.has_pending_keys()
             || self.suspensions.has_missing_shares()
-            || (self.has_unrecovered_keys() && self.tasks.values().any(|task| has_gap(task)))
+            || (self.has_unrecovered_keys()
+                && self.list_undecided_tasks().any(|(_, task)| has_gap(task)))
     }
 
     /// R8: returns whether a listed key that this node lacks may have settled since, and is not yet
@@ -45,7 +46,7 @@ impl Reconciler {
         let is_candidate =
             |category| matches!(category, (KeyState::Pending | KeyState::Blocked(_), false));
         self.get_task_counts().any(|(state, can_delay, _)| is_candidate((state, can_delay)))
-            && self.tasks.iter().any(|(key_id, task)| {
+            && self.list_undecided_tasks().any(|(key_id, task)| {
                 is_candidate(task.get_category())
                     && task.has_listed_gap()
                     && (task.round_count <= 2

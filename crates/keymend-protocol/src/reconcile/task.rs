@@ -166,6 +166,10 @@ impl Task {
         }
     }
 
+    pub(super) fn is_undecided(&self) -> bool {
+        matches!(self.state, KeyState::Pending | KeyState::Blocked(_))
+    }
+
     /// Returns the state, and whether the key can delay a recovery (R8).
     pub(super) fn get_category(&self) -> (KeyState, bool) {
         (self.state, self.is_settled && !self.is_refuted())
@@ -300,7 +304,12 @@ impl Reconciler {
         task.counted_category = task.get_category();
         self.queue.add_task(task.source, &task.phase);
         *self.task_counts.entry(task.counted_category).or_default() += 1;
+        self.undecided_keys.extend(task.is_undecided().then_some(key_id));
         self.tasks.insert(key_id, Box::new(task));
+    }
+
+    pub(super) fn list_undecided_tasks(&self) -> impl Iterator<Item = (&KeyId, &Task)> {
+        self.undecided_keys.iter().filter_map(|key_id| Some((key_id, &**self.tasks.get(key_id)?)))
     }
 
     pub(crate) fn take_failed_helpers(&mut self, key_id: &KeyId) -> Option<[NodeId; THRESHOLD]> {
@@ -310,7 +319,13 @@ impl Reconciler {
     /// Applies `change` to the task, and keeps the counts by category current.
     pub(super) fn update_task(&mut self, key_id: KeyId, change: impl FnOnce(&mut Task)) {
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
+        let was_undecided = task.is_undecided();
         change(task);
+        match (was_undecided, task.is_undecided()) {
+            (false, true) => self.undecided_keys.insert(key_id),
+            (true, false) => self.undecided_keys.remove(&key_id),
+            _ => false,
+        };
         let counts = &mut self.task_counts;
         counts.entry(task.counted_category).and_modify(|count| *count -= 1);
         task.counted_category = task.get_category();
@@ -346,6 +361,7 @@ impl Reconciler {
     pub(super) fn close_task(&mut self, key_id: KeyId) {
         let Some(task) = self.tasks.remove(&key_id) else { return };
         self.resumable_keys.remove(&key_id);
+        self.undecided_keys.remove(&key_id);
         self.queue.remove_task(task.source, &task.phase);
         self.task_counts.entry(task.counted_category).and_modify(|count| *count -= 1);
     }
