@@ -84,7 +84,8 @@ impl CheckpointSigner {
 
 impl AuditLog {
     /// Creates a log in `directory`, or continues its chain after removing a torn last line.
-    /// Continuing a log needs no free disk space. On a full volume it applies the retention.
+    /// Continuing a log needs free disk space only on a copy-on-write file system. On a full volume it
+    /// applies the retention.
     /// The lines of the open file count as durable only after the next sync.
     pub fn open(
         directory: impl AsRef<Path>,

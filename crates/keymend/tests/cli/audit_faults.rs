@@ -473,3 +473,105 @@ async fn refusing_nodes_sign_only_while_their_syncs_work() {
         fs::remove_file(workspace.get_path(marker_name)).unwrap();
     }
 }
+
+/// The open bugs of `docs/known-issues.md`. Each test expects its failure.
+mod known_issues {
+    use super::*;
+
+    fn list_files(workspace: &Workspace, node_id: u32) -> Vec<AuditFile> {
+        list_log_files(&workspace.get_path(&format!("node-{node_id}/data/audit"))).unwrap()
+    }
+
+    /// Counts the logs that have a line with each of `patterns`.
+    fn count_matching_logs(workspace: &Workspace, patterns: &[&str]) -> usize {
+        let has_line = |file: &AuditFile| {
+            let text = io::read_to_string(file.open_reader().unwrap()).unwrap();
+            text.lines().any(|line| patterns.iter().all(|pattern| line.contains(pattern)))
+        };
+        (1..=5).filter(|node_id| list_files(workspace, *node_id).iter().any(has_line)).count()
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a power loss loses the events of a confirmed key")]
+    async fn confirmed_key_keeps_its_events_after_a_power_loss() {
+        let workspace = Workspace::new();
+        let (cluster, client) = start_slow_cluster(&workspace, "").await;
+        workspace.write_file("sync-stalls", "");
+        let arguments = create_key(&workspace, "ed25519");
+        cluster.kill_all_nodes();
+        for file in (1..=5).flat_map(|node_id| list_files(&workspace, node_id)) {
+            let marker_name = format!("fsync-{:020}.jsonl", file.first_sequence);
+            let marker = fs::metadata(file.get_path().with_file_name(marker_name)).unwrap();
+            let log_file = fs::File::options().write(true).open(file.get_path()).unwrap();
+            log_file.set_len(marker.len()).unwrap();
+        }
+        fs::remove_file(workspace.get_path("sync-stalls")).unwrap();
+        for node_id in cluster.get_node_ids() {
+            cluster.restart_node(node_id).await.unwrap();
+        }
+        cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+        assert!(count_logs_of_signature(&workspace, &client, &arguments, Crash::Kill).await >= 3);
+        let patterns = ["version_settled", &arguments.key_id.to_string()];
+        assert!(
+            count_matching_logs(&workspace, &patterns) >= 3,
+            "known issue: a power loss loses the events of a confirmed key"
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: an overwritten ring loses the event of a signature")]
+    async fn signature_survives_overwritten_rings_and_a_power_loss() {
+        let workspace = Workspace::new();
+        let (cluster, client) = start_slow_cluster(&workspace, "").await;
+        let (arguments, node_ids) = (create_key(&workspace, "ed25519"), cluster.get_node_ids());
+        // A periodic sync of the log files can precede the pause.
+        for _ in 0..10 {
+            let request_id = RequestId(rand::random());
+            client.sign_with_id(request_id, arguments.clone()).await.unwrap();
+            node_ids.iter().for_each(|node_id| cluster.pause_node(*node_id).unwrap());
+            for node_id in 1..=5 {
+                let path = workspace.get_path(&format!("node-{node_id}/data/audit/.ring"));
+                fs::write(&path, vec![0; fs::metadata(&path).unwrap().len() as usize]).unwrap();
+            }
+            let log_count = count_logs(&workspace, request_id, Crash::PowerLoss);
+            node_ids.iter().for_each(|node_id| cluster.resume_node(*node_id).unwrap());
+            assert!(
+                log_count >= 3,
+                "known issue: an overwritten ring loses the event of a signature"
+            );
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a creation logs no dealing")]
+    async fn creation_logs_its_dealings() {
+        let workspace = Workspace::new();
+        let (_cluster, _) = start_slow_cluster(&workspace, "").await;
+        create_key(&workspace, "ed25519");
+        wait_until("each log has the key", || {
+            count_matching_logs(&workspace, &["version_settled"]) == 5
+        });
+        let log_count = count_matching_logs(&workspace, &[r#""dealt""#]);
+        assert!(log_count >= 3, "known issue: a creation logs no dealing");
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: an unreadable ring stops signing")]
+    async fn nodes_sign_after_a_start_with_unreadable_rings() {
+        let workspace = Workspace::new();
+        let (cluster, client) = start_slow_cluster(&workspace, "").await;
+        let arguments = create_key(&workspace, "ed25519");
+        cluster.kill_all_nodes();
+        for node_id in cluster.get_node_ids() {
+            // Each read of a directory fails, also for root.
+            let path = workspace.get_path(&format!("node-{node_id}/data/audit/.ring"));
+            fs::remove_file(&path).unwrap();
+            fs::create_dir(path).unwrap();
+            cluster.restart_node(node_id).await.unwrap();
+        }
+        if client.sign_batch(vec![arguments]).await[0].is_err() {
+            wait_for_message(&workspace, "faults={AuditUnavailable}");
+            panic!("known issue: an unreadable ring stops signing");
+        }
+    }
+}
