@@ -12,7 +12,10 @@
 
 1. Its own event is durable. If that holds for all 3, there are 3 logs.
 2. 3 other holders have answered. That is 3 logs, and one is honest among at most 2 corrupt ones.
-3. Its log has the fault `audit_stalled`, and each other holder has answered, has announced an audit fault, has no link, or has let a copy time out. So each working log that it can reach has the request.
+3. Its log has the fault `audit_stalled`, and each other holder has answered, has announced an audit fault, has no link, or has let a copy time out. So each working log that it can reach has the request, with three exceptions:
+   the holder has let a copy time out within 30 s on its current link and answered none since; it would itself refuse the request; or it runs a release before peer format 8.
+
+The wait follows the signer's authorization, so the node repeats that before the output leaves (`queued-outputs-ignored-a-freeze.md`).
 
 A corrupt peer cannot cause case 3, which needs the signer's own fault. It can log only requests that a client has signed, once each, within that client's quota, as it already could with a proposal. It cannot stop
 a key: after one timeout of 3 s, no event waits for it until it answers again. An answer names the item's hash, so one for an earlier process covers no other request. A process that did not run for 1.5 s waits 3 s more before case 3.

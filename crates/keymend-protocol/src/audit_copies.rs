@@ -19,7 +19,8 @@ const MIN_PEER_FORMAT: u8 = 8;
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(250);
 /// A longer time between two inputs shows that the process did not run.
 const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(1500);
-/// For how long no event waits for a holder that has let a copy time out, unless it answers again.
+/// For how long no event waits for a holder that has let a copy time out, unless it answers again
+/// or reconnects.
 const TIMEOUT_PENALTY: Duration = Duration::from_secs(30);
 
 /// The events are identified by their numbers in [`crate::releases::ReleaseQueue`].
@@ -66,6 +67,11 @@ impl AuditCopies {
         self.answers.insert((number, peer), answer);
     }
 
+    /// Waits for `holder` again. On a new link, it cannot answer the copies that the old one has lost.
+    pub(crate) fn remove_penalty(&mut self, holder: NodeId) {
+        self.penalties.remove(&holder);
+    }
+
     pub(crate) fn record_answer(
         &mut self,
         sender: NodeId,
@@ -73,7 +79,7 @@ impl AuditCopies {
         item_hash: [u8; 32],
         is_stored: bool,
     ) {
-        self.penalties.remove(&sender);
+        self.remove_penalty(sender);
         // An answer to an earlier process can have the number of another item.
         if let Some(event) = self.sent_events.get_mut(&number)
             && event.item_hash == item_hash

@@ -13,10 +13,10 @@ use crate::api::{
 use crate::client_keys::ClientKeys;
 use crate::cluster::{ClientRecord, KeyStatus, Permission};
 use crate::key::{CertificateCheck, CertifiedRecord, KeyRecord, RecordError};
-use crate::policy::{check_key_policies, find_active_client};
+use crate::policy::{check_export_freezes, check_key_policies, find_active_client};
 use crate::signature_cache::{SignatureCache, SignedMessage};
 use crate::transfer::MAX_DEALER_COUNT;
-use crate::{AuditAccount, AuditEvent, ClusterId, Context, Namespace};
+use crate::{AuditAccount, AuditEvent, ClusterId, Context, KeyId, Namespace, RecoverySetId};
 
 /// Exceeds the incarnations of two cells.
 const MAX_PREPARED_KEYS: usize = 256;
@@ -257,15 +257,44 @@ impl Context {
         request: &Request,
         record: &KeyRecord,
     ) -> Result<(), RequestError> {
+        self.check_signing_permission(request, record.key_id, record.descriptor.namespace)?;
+        self.check_audit_quota(request.authorization.client, Permission::Sign)
+    }
+
+    /// T9: repeats the checks of a signing request that a change or the clock can fail.
+    pub(crate) fn check_signing_permission(
+        &self,
+        request: &Request,
+        key_id: KeyId,
+        namespace: Namespace,
+    ) -> Result<(), RequestError> {
         self.check_key_status(&request.item.operation)?;
-        let (key_id, namespace) = (record.key_id, record.descriptor.namespace);
         let client = self.find_client(&request.authorization.client)?;
         if !client.has_permission(Permission::Sign, Some(namespace)) {
             let message = format!("the client has lost the permission Sign for key_id {key_id}");
             return Err(RequestError::new(ErrorCode::PermissionDenied, message));
         }
-        check_key_policies(&self.cluster, request, key_id, namespace)?;
-        self.check_audit_quota(request.authorization.client, Permission::Sign)
+        check_key_policies(&self.cluster, request, key_id, namespace)
+    }
+
+    /// T9, X1: repeats the checks of an export that a change or the clock can fail.
+    pub(crate) fn check_export_permission(
+        &self,
+        client: &PublicKey,
+        key_id: KeyId,
+        namespace: Namespace,
+        set_id: RecoverySetId,
+    ) -> Result<(), RequestError> {
+        self.check_key_status(&Operation::GetKey(key_id))?;
+        let message =
+            if !self.find_client(client)?.has_permission(Permission::Export, Some(namespace)) {
+                format!("the client has lost the permission Export for key_id {key_id}")
+            } else if self.cluster.get_recovery_set().is_none_or(|set| set.compute_id() != set_id) {
+                format!("recovery set {set_id} is no longer the active one of node_id {}", self.id)
+            } else {
+                return check_export_freezes(&self.cluster, key_id, namespace);
+            };
+        Err(RequestError::new(ErrorCode::PermissionDenied, message))
     }
 
     /// A disabled key cannot sign, and a destroyed key allows no operation.

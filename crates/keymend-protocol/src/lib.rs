@@ -38,6 +38,7 @@ mod peer_health;
 mod policy;
 pub mod reconcile;
 pub mod recovery_report;
+mod release_guard;
 mod releases;
 pub mod repair;
 mod report;

@@ -28,6 +28,7 @@ use crate::list::Listings;
 use crate::message::{Frame, Message};
 use crate::reconcile::Reconciler;
 use crate::recovery_report::prepare_part;
+use crate::release_guard::ReleaseGuard;
 use crate::releases::{AuditProgress, StallPolicy};
 use crate::report::NodeView;
 use crate::route::{self, AuthorizedRequest, Handler, Origin, Requester, Routes, Service};
@@ -250,20 +251,26 @@ impl Node {
 
     /// Returns the next output.
     pub fn poll_action(&mut self) -> Option<Action> {
-        let output = self.take_released_action()?;
+        let Some((mut output, guard)) = self.take_released_action() else {
+            self.context.releases.idle_digest = Some(self.context.cluster.get_digest());
+            return None;
+        };
+        if let Some(guard) = &guard {
+            self.context.enforce_release_guard(guard, &mut output);
+        }
         self.signing.observe_output(&mut self.context, &output);
         Some(output)
     }
 
     #[inline]
-    fn take_released_action(&mut self) -> Option<Action> {
+    fn take_released_action(&mut self) -> Option<(Action, Option<ReleaseGuard>)> {
         loop {
             if let Some(output) = self.context.releases.pop_output() {
                 return Some(output);
             }
-            let action = self.take_action()?;
-            if let Some(action) = self.context.releases.filter_action(action) {
-                return Some(action);
+            let (action, now) = (self.take_action()?, self.context.get_now());
+            if let Some(output) = self.context.releases.filter_action(action, now) {
+                return Some(output);
             }
         }
     }
@@ -500,7 +507,10 @@ impl Node {
                     reconciler.exchange_inventories(context);
                 }
             }
-            Event::PeerConnected { peer, boot_id } => self.handle_peer_connected(peer, boot_id),
+            Event::PeerConnected { peer, boot_id } => {
+                context.releases.copies.remove_penalty(peer);
+                self.handle_peer_connected(peer, boot_id)
+            }
             Event::PeerDisconnected(peer) => self.handle_peer_disconnected(peer),
             Event::PeerConditionChanged => self.health.update_holder_counts(context),
             Event::ClusterChanged { has_new_cell_peer, have_omissions_changed } => {

@@ -1,6 +1,7 @@
 //! Delays each signature, part of one and exported dealing until its audit event is durable, so that
 //! neither a kill nor a power loss can lose that event (T4).
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -10,10 +11,11 @@ use crate::api::{ErrorCode, RequestError, Response};
 use crate::audit_budget::Cause;
 use crate::audit_copies::AuditCopies;
 use crate::message::Message;
-use crate::route::{Answer, RouteMessage};
+use crate::release_guard::ReleaseGuard;
+use crate::route::{Answer, Origin, RouteMessage};
 use crate::sign::AttemptId;
 use crate::transfer::TransferOutput;
-use crate::{Action, Context, Instant};
+use crate::{Action, Context, Instant, RequestHandle, StateDigest};
 
 /// D3: once an event has been pending this long, the key's other holders log it too. A signature can
 /// wait in two attempts, and must still take less than 300 ms.
@@ -48,6 +50,23 @@ pub struct AuditProgress {
     pub durable_count: u64,
 }
 
+/// Identifies an output until it passes [`ReleaseQueue::filter_action`]. Two peers can choose the same ID.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum OutputId {
+    Part(AttemptId),
+    Response(RequestHandle),
+    Answer { route_id: u64 },
+}
+
+impl From<Origin> for OutputId {
+    fn from(origin: Origin) -> Self {
+        match origin {
+            Origin::Client(handle) => Self::Response(handle),
+            Origin::Peer { route_id, .. } => Self::Answer { route_id },
+        }
+    }
+}
+
 /// The outputs that wait for their events. The awaited events are numbered from 1, and 0 stands for none.
 #[derive(Default)]
 pub(crate) struct ReleaseQueue {
@@ -58,12 +77,14 @@ pub(crate) struct ReleaseQueue {
     batches: VecDeque<(u64, Instant)>,
     /// The number of the `authorized` event of each item that a client has signed.
     authorizations: BTreeMap<Cause, u64>,
-    /// The event of each part that has yet to pass [`Self::filter_action`].
-    part_numbers: BTreeMap<AttemptId, u64>,
+    /// The event and the guard of each output that has yet to pass [`Self::filter_action`].
+    requirements: BTreeMap<OutputId, (u64, ReleaseGuard)>,
+    /// The cluster state when the node last had no action, which precedes each later output.
+    pub(crate) idle_digest: Option<StateDigest>,
     /// The latest event of a signature that this node has aggregated.
     signature_number: u64,
     /// Each output with the number of its event. Those that still wait are in ascending order.
-    outputs: VecDeque<(u64, Action)>,
+    outputs: VecDeque<(u64, Action, Option<ReleaseGuard>)>,
     /// This many of the first `outputs` have stopped waiting.
     due_count: usize,
     /// When to reconsider an overdue output that still waits.
@@ -98,56 +119,84 @@ impl ReleaseQueue {
     /// Frees the causes that no valid message can repeat at `unix_ms`.
     pub(crate) fn remove_expired_authorizations(&mut self, unix_ms: u64) {
         self.authorizations = self.authorizations.split_off(&Cause::get_first_valid(unix_ms));
-        self.part_numbers.clear();
+        self.requirements.clear();
     }
 
-    /// Makes this node's part of `attempt_id`, or for `None` its next signature, wait for event `number`.
-    pub(crate) fn require_event(&mut self, attempt_id: Option<AttemptId>, number: u64) {
-        let required = match attempt_id {
-            Some(attempt_id) => self.part_numbers.entry(attempt_id).or_default(),
-            None => &mut self.signature_number,
-        };
-        *required = number.max(*required);
+    /// Makes this node's next signature wait for event `number`.
+    pub(crate) fn delay_signature(&mut self, number: u64) {
+        self.signature_number = number.max(self.signature_number);
     }
 
-    /// Returns `action`, unless it has to wait.
-    #[inline]
-    pub(crate) fn filter_action(&mut self, action: Action) -> Option<Action> {
-        let number = self.take_event_number(&action).unwrap_or(0);
-        if number <= self.progress.durable_count {
-            return Some(action);
+    /// Makes the output `id` wait for event `number`, and then pass `guard`.
+    pub(crate) fn guard_output(&mut self, id: OutputId, number: u64, guard: ReleaseGuard) {
+        match self.requirements.entry(id) {
+            Entry::Vacant(entry) => drop(entry.insert((number, guard))),
+            // The guard of one request must not permit the output of another.
+            Entry::Occupied(mut entry) => {
+                let (required_number, earlier_guard) = entry.get_mut();
+                *required_number = number.max(*required_number);
+                earlier_guard.purpose = None;
+            }
         }
-        self.push_output(number, action);
+    }
+
+    /// Returns `action` and its guard, unless it has to wait.
+    #[inline]
+    pub(crate) fn filter_action(
+        &mut self,
+        action: Action,
+        now: Instant,
+    ) -> Option<(Action, Option<ReleaseGuard>)> {
+        let Some((number, guard)) = self.take_requirements(&action) else {
+            return Some((action, None));
+        };
+        if number <= self.progress.durable_count {
+            return Some((action, guard));
+        }
+        let state_digest = self.idle_digest.unwrap_or(StateDigest([0; 16]));
+        let guard =
+            guard.unwrap_or(ReleaseGuard { purpose: None, state_digest, authorized_at: now });
+        self.push_output(number, action, Some(guard));
         None
     }
 
-    /// Returns the event that `action` needs, if that outputs a signature, a part or a dealing.
-    fn take_event_number(&mut self, action: &Action) -> Option<u64> {
-        if let Action::Send { frame, .. } = action
-            && let Message::Sign(message) = &frame.message
-        {
-            // A part that was delayed elsewhere waits for all events.
-            let number = self.part_numbers.remove(&message.find_released_attempt()?);
-            return Some(number.unwrap_or(self.recorded_count));
-        }
-        match find_response(action)? {
-            Response::Signature(_) => Some(self.signature_number),
-            response => is_dealing(response).then_some(self.recorded_count),
-        }
+    /// Returns the event and the guard of `action`, if that outputs a signature, a part or a dealing.
+    fn take_requirements(&mut self, action: &Action) -> Option<(u64, Option<ReleaseGuard>)> {
+        let id = match action {
+            Action::Respond { handle, .. } => OutputId::Response(*handle),
+            Action::Send { frame, .. } => match &frame.message {
+                Message::Sign(message) => {
+                    let id = OutputId::Part(message.find_released_attempt()?);
+                    let (number, guard) = self.requirements.remove(&id).unzip();
+                    // A part that was delayed elsewhere waits for all events.
+                    return Some((number.unwrap_or(self.recorded_count), guard));
+                }
+                Message::Route(RouteMessage::Answer { route_id, .. }) => {
+                    OutputId::Answer { route_id: *route_id }
+                }
+                _ => return None,
+            },
+            _ => return None,
+        };
+        let number = match find_response(action)? {
+            Response::Signature(_) => self.signature_number,
+            response => is_dealing(response).then_some(self.recorded_count)?,
+        };
+        Some((number, self.requirements.remove(&id).map(|(_, guard)| guard)))
     }
 
-    fn push_output(&mut self, number: u64, output: Action) {
+    fn push_output(&mut self, number: u64, output: Action, guard: Option<ReleaseGuard>) {
         let waiting = self.outputs.range(self.due_count..);
-        let later_count = waiting.rev().take_while(|(other, _)| *other > number).count();
-        self.outputs.insert(self.outputs.len() - later_count, (number, output));
+        let later_count = waiting.rev().take_while(|(other, ..)| *other > number).count();
+        self.outputs.insert(self.outputs.len() - later_count, (number, output, guard));
         self.poll_at = Instant::default();
     }
 
-    /// Returns the next output that has stopped waiting.
+    /// Returns the next output that has stopped waiting, and its guard.
     #[inline]
-    pub(crate) fn pop_output(&mut self) -> Option<Action> {
+    pub(crate) fn pop_output(&mut self) -> Option<(Action, Option<ReleaseGuard>)> {
         self.due_count = self.due_count.checked_sub(1)?;
-        self.outputs.pop_front().map(|(_, output)| output)
+        self.outputs.pop_front().map(|(_, output, guard)| (output, guard))
     }
 
     /// Returns the longest wait of the events that `progress` makes durable, if any has waited.
@@ -170,7 +219,7 @@ impl ReleaseQueue {
     fn release_outputs(&mut self, now: Instant, bypass: Bypass) {
         let mut is_announced = false;
         self.poll_at = Instant::default();
-        while let Some((number, output)) = self.outputs.get(self.due_count) {
+        while let Some((number, output, _)) = self.outputs.get(self.due_count) {
             let may_bypass = *number < bypass.end_number
                 && (bypass.is_stalled || !find_response(output).is_some_and(is_dealing));
             match self.get_overdue_time() {
@@ -181,7 +230,7 @@ impl ReleaseQueue {
                     is_announced = true;
                     let unreplicated_count = std::mem::take(&mut self.copies.unreplicated_count);
                     let action = Action::BypassAuditLog { unreplicated_count };
-                    self.outputs.insert(self.due_count, (0, action));
+                    self.outputs.insert(self.due_count, (0, action, None));
                     self.due_count += 1;
                 }
                 Some(_) if bypass.is_expected || self.get_event_age(now) < AUDIT_STALL_TIMEOUT => {
@@ -287,7 +336,6 @@ fn is_dealing(response: &Response) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::RequestHandle;
 
     /// Records one event for each count up to `recorded_count`, each followed by the response with
     /// that handle. Reports `[written_count, durable_count]`, and describes the delay and the outputs.
@@ -302,12 +350,16 @@ mod tests {
         for count in queue.recorded_count + 1..=recorded_count {
             queue.count_event(now);
             let result = Err(RequestError::new(ErrorCode::Overloaded, "stands for a signature"));
-            queue.push_output(count, Action::Respond { handle: RequestHandle(count), result });
+            queue.push_output(
+                count,
+                Action::Respond { handle: RequestHandle(count), result },
+                None,
+            );
         }
         let delay = queue.record_progress(AuditProgress { written_count, durable_count }, now);
         let end_number = if queue.policy == StallPolicy::Sign { u64::MAX } else { 0 };
         queue.release_outputs(now, Bypass { end_number, ..Bypass::default() });
-        let outputs = std::iter::from_fn(|| queue.pop_output()).map(|output| match output {
+        let outputs = std::iter::from_fn(|| queue.pop_output()).map(|(output, _)| match output {
             Action::BypassAuditLog { .. } => "spill".to_owned(),
             Action::Respond { result: Err(error), .. } if error.code == ErrorCode::Unavailable => {
                 "refused".to_owned()

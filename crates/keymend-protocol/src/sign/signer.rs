@@ -17,6 +17,8 @@ use crate::authorize::SignatureCheck;
 use crate::cluster::Permission;
 use crate::event::Event;
 use crate::key::{HeldVersion, KeyDescriptor, KeyRecord};
+use crate::release_guard::ReleasePurpose;
+use crate::releases::OutputId;
 use crate::{AuditEvent, Context, KeyId, NodeId};
 
 /// S6: a peer causes one failed verification of an audit copy in this time.
@@ -175,7 +177,16 @@ impl Context {
             return Err(RequestError::new(ErrorCode::Unavailable, message));
         }
         let number = self.number_authorization(request, &signed);
-        self.releases.require_event(attempt_id, number.unwrap_or(0));
+        match attempt_id {
+            Some(attempt_id) => {
+                let (key_id, namespace) = (record.key_id, record.descriptor.namespace);
+                let purpose =
+                    ReleasePurpose::Signature { request: Arc::clone(request), key_id, namespace };
+                let guard = self.create_release_guard(purpose);
+                self.releases.guard_output(OutputId::Part(attempt_id), number.unwrap_or(0), guard);
+            }
+            None => self.releases.delay_signature(number.unwrap_or(0)),
+        }
         if let Some(number) = number {
             self.releases.copies.add_event(number, request, record.holders);
         }

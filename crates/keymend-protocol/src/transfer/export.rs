@@ -8,6 +8,7 @@ use crate::api::{ErrorCode, NodeState, Operation, Request, RequestError};
 use crate::audit_budget::Cause;
 use crate::entropy::Purpose;
 use crate::policy::check_export_freezes;
+use crate::release_guard::ReleasePurpose;
 use crate::route::Requester;
 use crate::{
     Alarm, AuditEvent, Context, Instant, KeyId, Namespace, NodeId, RecordDigest, RecoverySetId,
@@ -155,12 +156,18 @@ impl Transfers {
         let (client, version) = (request.authorization.client, held.id.number);
         let (set, incarnation) = (set.clone(), get_incarnation(context)?);
         let (identity, entropy) = (context.identity.clone(), context.entropy.clone());
+        let guard = context.create_release_guard(ReleasePurpose::Export {
+            client,
+            key_id,
+            namespace,
+            set_id,
+        });
         self.start_job(context, move || {
             let mut rng = entropy.create_generator(Purpose::Export);
             let signer = (incarnation, &*identity);
             let dealing =
                 BackupDealing::deal_share(&held.record, &held.share, &set, signer, &mut rng);
-            TransferResult::Dealing(requester, dealing.map(Box::new))
+            TransferResult::Dealing(requester, dealing.map(Box::new), Box::new(guard))
         })?;
         let event = AuditEvent::Exported { client, key_id, version, recovery_set: set_id };
         let cause = Cause::from_request(request, &request.item.compute_hash(), false);

@@ -15,6 +15,7 @@ use crate::entropy::Purpose;
 use crate::key::Endorsement;
 use crate::lifecycle::LifecycleResult;
 use crate::reconcile::Reconciler;
+use crate::release_guard::ReleaseGuard;
 use crate::route::Requester;
 use crate::schedule::JobResult;
 use crate::{Context, ImportId, IncarnationDigest, Priority, RecoverySetId};
@@ -29,7 +30,7 @@ pub(crate) struct Transfers {
 pub(crate) enum TransferResult {
     /// The waiting time that a client's timestamps prove.
     Timestamps(Requester, RecoverySetId, Option<u64>),
-    Dealing(Requester, Result<Box<BackupDealing>, TransferError>),
+    Dealing(Requester, Result<Box<BackupDealing>, TransferError>, Box<ReleaseGuard>),
     ShareProof(Requester, Result<Box<ShareProof>, RequestError>),
 }
 
@@ -172,7 +173,8 @@ impl Transfers {
             TransferResult::ShareProof(requester, proof) => {
                 (requester, proof.map(|proof| TransferOutput::ShareProof(*proof)))
             }
-            TransferResult::Dealing(requester, dealing) => {
+            TransferResult::Dealing(requester, dealing, guard) => {
+                context.releases.guard_output(requester.origin.into(), 0, *guard);
                 let output = dealing.map(|dealing| TransferOutput::Dealing(*dealing));
                 (requester, output.map_err(create_invalid_request_error))
             }

@@ -11,8 +11,8 @@ use keymend_protocol::transfer::{
     BackupDealing, ImportEntry, RecoveryKey, RecoverySet, RecoveryTimestamp, TransferOutput,
     TransferStep,
 };
-use keymend_protocol::{Alarm, AuditEvent, Limits, NodeId, RecoverySetId};
-use keymend_sim::{Cluster, ClusterOptions, KeySource};
+use keymend_protocol::{Alarm, AuditEvent, KeyId, Limits, NodeId, RecoverySetId};
+use keymend_sim::{AuditTiming, Cluster, ClusterOptions, KeySource};
 
 use crate::imports::{enroll_client, import_key, is_prepared, open_and_deal, wait_until_recovered};
 use crate::names::{build_creation, build_read, create_named_key, execute_operation};
@@ -460,6 +460,26 @@ fn freeze_of_the_key_the_client_or_backup_stops_its_export() {
         assert_eq!(get_error_code(result), Some(ErrorCode::Frozen), "{target:?}");
         cluster.publish_records(vec![change.propose_lift()]);
         export_share(&mut cluster, holder, &key, set_id).unwrap();
+    }
+}
+
+/// T9
+#[test]
+fn freeze_stops_a_dealing_that_waits_for_its_audit_sync() {
+    let (mut cluster, key, key_id, [holder, ..]) = start_with_key(5);
+    let set_id = approve_set(&mut cluster, create_set(1, 0));
+    let operator = cluster.get_operator_keys()[0].get_public_key();
+    cluster.set_audit_timing(holder, AuditTiming { write_time: SECOND, sync_time: SECOND / 2 });
+    let other_id = KeyId::new(key_id.get_seed(), [0; 24]);
+    for (target, expected) in
+        [(FreezeTarget::Key(other_id), None), (FreezeTarget::Backup, Some(ErrorCode::Frozen))]
+    {
+        let handle = cluster.send_transfer_step(holder, create_export_step(&key, set_id));
+        cluster.run_for(SECOND / 2);
+        let freeze = Freeze { target, operator, frozen_at_ms: 0, reason: String::new() };
+        let change = cluster.approve_records(vec![Record::Freeze(freeze)]);
+        assert!(cluster.publish_proposal(&change));
+        assert_eq!(get_error_code(cluster.wait_for_reply(handle).result), expected);
     }
 }
 

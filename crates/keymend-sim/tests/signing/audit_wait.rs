@@ -143,6 +143,23 @@ fn paused_holders_do_not_stop_a_key_whose_other_logs_are_stalled() {
     assert_eq!(sign_and_list_logs(&mut cluster, &key).map(|(_, node_ids)| node_ids), Some(vec![3]));
 }
 
+/// The restarted holders have no copy to answer.
+#[test]
+fn signer_waits_again_for_a_holder_that_restarts_after_a_timeout() {
+    let (mut cluster, key) = start_with_key(Scheme::Ed25519, StallPolicy::Sign);
+    slow_volumes(&mut cluster, &[1, 2, 3], [0, 60_000]);
+    assert!(sign_and_list_logs(&mut cluster, &key).is_some());
+    cluster.run_for(Duration::from_secs(2));
+    [4, 5].into_iter().for_each(|node_id| cluster.pause_node(NodeId(node_id)));
+    assert!((0..3).any(|_| sign_and_list_logs(&mut cluster, &key).is_some()));
+    cluster.run_for(Duration::from_secs(4));
+    [4, 5].into_iter().for_each(|node_id| cluster.crash_node(NodeId(node_id)));
+    [4, 5].into_iter().for_each(|node_id| cluster.restart_node(NodeId(node_id)));
+    cluster.run_for(Duration::from_secs(6));
+    slow_volumes(&mut cluster, &[4, 5], [0, 1200]);
+    assert_eq!(sign_and_list_logs(&mut cluster, &key).unwrap().1, [4, 5]);
+}
+
 /// The event is then older than the timeout of a stall, although the volume works.
 #[test]
 fn paused_signer_does_not_sign_ahead_of_its_log() {

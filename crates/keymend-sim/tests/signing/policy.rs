@@ -9,10 +9,10 @@ use keymend_protocol::api::{Cosignature, ErrorCode, Request, derive_cosigned_mes
 use keymend_protocol::cluster::{
     ClientRecord, CosignerSet, Freeze, FreezeTarget, Permission, PolicyScope, SignedChange,
 };
-use keymend_protocol::sign::SignMessage;
 use keymend_protocol::sign::five_holder::FiveHolderMessage;
-use keymend_protocol::{AuditEvent, EcdsaMode, NodeId};
-use keymend_sim::{ClusterOptions, create_sign_arguments};
+use keymend_protocol::sign::{Refusal, SignMessage};
+use keymend_protocol::{AuditEvent, EcdsaMode, NodeId, RequestHandle};
+use keymend_sim::{AuditTiming, ClusterOptions, create_sign_arguments};
 
 use crate::fixture::{Fixture, get_proposal};
 
@@ -294,6 +294,58 @@ fn signer_releases_nothing_after_a_restriction_that_arrives_during_its_job() {
             fixture.assert_no_open_session();
             assert_eq!(fixture.list_part_senders(), []);
         }
+    }
+}
+
+/// Starts a request whose outputs wait for syncs of 1 s on `slow_nodes`, and runs for 300 ms.
+fn start_delayed_request(fixture: &mut Fixture, slow_nodes: &[NodeId]) -> RequestHandle {
+    let timing = AuditTiming { write_time: Duration::ZERO, sync_time: Duration::from_secs(1) };
+    slow_nodes.iter().for_each(|node_id| fixture.cluster.set_audit_timing(*node_id, timing));
+    let handle = fixture.start_requests(1)[0];
+    fixture.cluster.run_for(Duration::from_millis(300));
+    fixture.take_messages();
+    handle
+}
+
+#[test]
+fn node_releases_nothing_after_a_restriction_that_arrives_during_its_audit_sync() {
+    let restrictions: [fn(&mut Fixture); 4] = [
+        |fixture| drop(fixture.publish_freeze(FreezeTarget::Cluster)),
+        |fixture| fixture.set_policy(fixture.get_namespace_scope(), 1, &[create_key(1)]),
+        |fixture| fixture.publish_client(|record| record.grants.clear()),
+        |fixture| {
+            let expires_at_ms = Some(fixture.cluster.get_unix_ms() + 200);
+            fixture.publish_client(|record| record.expires_at_ms = expires_at_ms)
+        },
+    ];
+    for (index, publish_restriction) in restrictions.into_iter().enumerate() {
+        // With 2 fast peers, the coordinator has the signature, and only its response waits.
+        for fast_count in [0, 2] {
+            for mut fixture in list_fixtures() {
+                let mut slow_nodes = fixture.cluster.list_nodes();
+                slow_nodes.retain(|node_id| !fixture.peers[..fast_count].contains(node_id));
+                let handle = start_delayed_request(&mut fixture, &slow_nodes);
+                publish_restriction(&mut fixture);
+                let result = fixture.wait_for_result(handle).0;
+                assert!(result.is_err(), "restriction {index}, {fast_count} fast peers");
+                fixture.cluster.run_for(Duration::from_secs(3));
+                assert_eq!(fixture.list_part_senders(), [], "restriction {index}");
+            }
+        }
+    }
+}
+
+#[test]
+fn unrelated_change_during_an_audit_sync_refuses_no_output() {
+    for mut fixture in list_fixtures() {
+        let slow_nodes = fixture.cluster.list_nodes();
+        let handle = start_delayed_request(&mut fixture, &slow_nodes);
+        fixture.publish_freeze(FreezeTarget::Backup);
+        fixture.wait_for_result(handle).0.unwrap();
+        let is_rejection = |message: &SignMessage| {
+            matches!(message, SignMessage::Refusal { reason: Refusal::Rejected(_), .. })
+        };
+        assert!(!fixture.take_messages().iter().any(|(.., message)| is_rejection(message)));
     }
 }
 

@@ -21,6 +21,7 @@ use crate::attempts::Cause;
 use crate::decision::CallTime;
 use crate::event::Event;
 use crate::peer_health::{MAX_JITTER, PeerHealth};
+use crate::release_guard::ReleasePurpose;
 use crate::route::Requester;
 use crate::schedule::TimerId;
 use crate::sign::Method;
@@ -566,6 +567,13 @@ impl Planner {
                         format!("signed after {prior_ms} ms elsewhere, {queue_ms} ms in the queue and {attempt_count} attempts{faults}")
                     });
                 }
+                let namespace = output.descriptor.namespace;
+                let guard = context.create_release_guard(ReleasePurpose::Signature {
+                    request,
+                    key_id,
+                    namespace,
+                });
+                context.releases.guard_output(requester.origin.into(), 0, guard);
                 context.send_response(requester, Ok(Response::Signature(output)));
             }
             Outcome::Failed(error) => {

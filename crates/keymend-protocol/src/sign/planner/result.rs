@@ -90,9 +90,17 @@ impl Planner {
         let outcome = match result {
             Ok(Aggregate { signature, recovery_id, unrecorded_part }) => {
                 self.record_success(context, &coordination, &attempt);
-                let recorded = unrecorded_part.map_or(Ok(()), |event| {
-                    context.record_release(&coordination.request, &attempt.record, event)
-                });
+                let recorded = match unrecorded_part {
+                    Some(event) => {
+                        context.record_release(&coordination.request, &attempt.record, event)
+                    }
+                    // T9: the other parts can have waited for their logs since this node recorded its own.
+                    None => context.check_signing_permission(
+                        &coordination.request,
+                        coordination.key_id,
+                        attempt.record.descriptor.namespace,
+                    ),
+                };
                 let output = SignatureOutput {
                     signature,
                     recovery_id,
