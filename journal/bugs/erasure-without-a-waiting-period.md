@@ -17,11 +17,12 @@ A holder votes for the erasure only once that period has passed since its own re
 
 **Argument.**
 
-- An erasure needs a certificate, and a certificate 3 votes. So 3 holders have refused to sign with the key for a whole period, and the other 2 cannot sign. With 2 corrupt holders, one correct holder has.
+- An erasure needs a certificate, and a certificate 3 votes. If those are from holders of the erased version, 3 holders have refused to sign with it for a whole period, and the other 2 cannot sign. With 2 corrupt holders, one correct holder has.
+  The first version of this argument lacked that condition, and [was wrong with two active layouts](successor-counted-the-period-for-holders.md).
 - The rule only withholds votes, so nothing is erased that was kept before. Until a certificate exists, the key is repaired and moved, and a cancellation keeps it.
 - A receipt follows its schedule in the same file. A lost, torn or restored file can only make a count start again.
-- A holder with a certificate needs no count of its own, since the voters had theirs. Damaged records need the certificate or the own count, because they can be shares.
-- A clock that is behind at the receipt shortens that node's count, but never to before `not_before_ms`. One that is ahead delays its vote; a new schedule ends that.
+- A holder needs no count of its own only if the signers are holders of its version. Damaged records need the certificate or the own count, because they can be shares.
+- A clock that is behind at the receipt shortens that node's count, but never to before `not_before_ms`. One that is ahead delays its vote; a cancellation and a new schedule end that.
 - **Mixed cluster.** A node of 0.2.0-alpha.4 votes without a count. The guard holds for each key with at most 2 such holders, since its certificate then needs an upgraded one.
   Three old holders can erase their 3 shares whatever the others do. No message changes.
 

@@ -30,3 +30,5 @@ A key that survived and then moved has a row of a later layout, which counts aga
 | Keep the settle certificate beside the erasure certificate, and list the key as unrecoverable | A new entry format, and keys that are already erased lack it |
 
 **Test.** `erasure::listing_is_determined_after_a_cancellation_that_follows_the_erasure` was the expected failure. It now also restarts and replaces all 5 holders.
+
+**Correction.** The argument assumed that a row of a later layout means a move after the cancellation. But [a certificate could name an older layout than the row](certificate-named-an-older-layout-than-the-row.md).

@@ -29,3 +29,5 @@ A node passes on the certificate itself, never a new signature, so the second ca
 **Cost.** A node that is restored from two layouts ago, and from before the schedule, keeps its share of a destroyed key for one period.
 
 **Tests.** `erasure::nodes_that_never_held_a_key_certify_no_erasure` failed before the fix. `certificate_of_an_intermediate_layout_ends_a_restored_share` covers the other two cases.
+
+**Correction.** These cases show that one signer is correct, but not that the holders have counted the waiting period. That needs [a further condition](successor-counted-the-period-for-holders.md).

@@ -1,7 +1,7 @@
 //! T7: a holder erases a destroyed key only by replacing its entry with an erasure certificate.
 //!
 //! Each holder votes once it has counted the waiting period itself, and [`Context::can_erase_key`]
-//! holds. Three votes are a certificate. A holder that lacks it asks the others.
+//! holds. Three votes in each active layout yield a certificate. A holder that lacks it asks the others.
 //! `journal/erasure-certificates.md` has the argument.
 
 mod keyring;
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::keyring::ErasedKeys;
 use crate::api::{WaitList, WaitReason};
-use crate::cluster::ScheduleReceipt;
+use crate::cluster::{ScheduleReceipt, has_quorum};
 use crate::key::{Destruction, Endorsement, ErasureCertificate};
 use crate::reconcile::Reconciler;
 use crate::schedule::JobResult;
@@ -312,9 +312,20 @@ impl Erasures {
 }
 
 impl OpenErasure {
+    /// Any active layout can have the shares, so each needs 3 holders that have voted or are removed.
+    /// K4: the certificate names the newest one, which no row of the key exceeds.
     fn assemble_certificate(&self, context: &Context) -> Option<Arc<ErasureCertificate>> {
+        let is_counted = |holder: &NodeId| {
+            self.votes.contains_key(holder) || context.cluster.is_removed(*holder)
+        };
+        let seed = self.destruction.key_id.get_seed();
+        if !(context.cluster.get_active_layouts())
+            .all(|placement| has_quorum(&placement.select_holders(seed), is_counted))
+        {
+            return None;
+        }
         context.cluster.get_active_layouts().find_map(|placement| {
-            let holders = placement.select_holders(self.destruction.key_id.get_seed());
+            let holders = placement.select_holders(seed);
             let votes = self.votes.iter().filter(|(signer, _)| holders.contains(signer));
             let votes =
                 Vec::from_iter(votes.map(|(signer, vote)| (*signer, *vote)).take(THRESHOLD));

@@ -28,6 +28,31 @@ pub(super) fn has_known_signers(
         || held.chain(known.map(|known| &known.record)).any(|record| has_signers(record.holders))
 }
 
+/// Returns whether this node has counted the waiting period, or the signers of `certificate` are holders
+/// of its highest settled version. The counts of other signers leave 3 holders that may have signed until now.
+///
+/// A node that has nothing of the key erases nothing, so it needs neither.
+fn is_waiting_period_counted(
+    context: &Context,
+    reconciler: &Reconciler,
+    certificate: &ErasureCertificate,
+) -> bool {
+    let key_id = &certificate.destruction.key_id;
+    let entry = context.keys.get_latest_with_released(key_id);
+    let settled = entry.get_settled().map(|held| &held.record).into_iter();
+    let highest = (settled.chain(entry.successor.as_ref().map(|known| &known.record)))
+        .max_by_key(|record| record.compute_version_id());
+    context.has_counted_waiting_period(key_id)
+        || match highest {
+            Some(record) => {
+                certificate.votes.iter().all(|(signer, _)| record.holders.contains(signer))
+            }
+            None => {
+                entry.is_empty() && !context.keys.is_writing(key_id) && !reconciler.may_have_damage
+            }
+        }
+}
+
 /// Returns whether this node may act on the verified `certificate`.
 ///
 /// Other signers count if the node has neither a share to keep nor one to repair, or would vote itself.
@@ -37,11 +62,12 @@ pub(super) fn is_certificate_trusted(
     certificate: &ErasureCertificate,
 ) -> bool {
     let key_id = &certificate.destruction.key_id;
-    has_known_signers(context, reconciler, certificate)
+    let has_trusted_signers = has_known_signers(context, reconciler, certificate)
         || (!has_entry(context, key_id)
             && !context.keys.is_writing(key_id)
             && !reconciler.may_repair_key(context, key_id)
             && reconciler.is_recovery_complete(context)
             && reconciler.has_heard_holders(context, key_id))
-        || (context.can_erase_key(key_id) && context.has_counted_waiting_period(key_id))
+        || (context.can_erase_key(key_id) && context.has_counted_waiting_period(key_id));
+    has_trusted_signers && is_waiting_period_counted(context, reconciler, certificate)
 }

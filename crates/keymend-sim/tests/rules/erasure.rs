@@ -581,6 +581,18 @@ fn certificate_of_an_intermediate_layout_ends_a_restored_share() {
     });
 }
 
+fn check_key_is_absent(cluster: &mut Cluster, entry_node: NodeId, key_id: KeyId) {
+    cluster.run_for(60 * SECOND);
+    let listing = Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 100 };
+    let request = cluster.create_request(listing);
+    let Ok(Response::KeyPage(page)) = cluster.execute_request(entry_node, request) else {
+        panic!("the listing has failed");
+    };
+    page.check_determined().unwrap();
+    assert!(page.keys.is_empty());
+    assert_eq!(get_error_code(cluster.get_key(entry_node, key_id)), Some(ErrorCode::KeyNotFound));
+}
+
 /// S7: the key is enabled and has a row, but the erasure has removed every settle certificate.
 #[test]
 fn listing_is_determined_after_a_cancellation_that_follows_the_erasure() {
@@ -591,21 +603,7 @@ fn listing_is_determined_after_a_cancellation_that_follows_the_erasure() {
     let cancellation = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
     cluster.set_key_status(key_id, KeyStatus::Destroyed);
     wait_for_erasure(&mut cluster, key_id);
-    let check_listing = |cluster: &mut Cluster| {
-        cluster.run_for(60 * SECOND);
-        let listing =
-            Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 100 };
-        let request = cluster.create_request(listing);
-        let Ok(Response::KeyPage(page)) = cluster.execute_request(entry_node, request) else {
-            panic!("the listing has failed");
-        };
-        page.check_determined().unwrap();
-        assert!(page.keys.is_empty());
-        assert_eq!(
-            get_error_code(cluster.get_key(entry_node, key_id)),
-            Some(ErrorCode::KeyNotFound)
-        );
-    };
+    let check_listing = |cluster: &mut Cluster| check_key_is_absent(cluster, entry_node, key_id);
     holders.iter().for_each(|holder| cluster.restart_node(*holder));
     cluster.publish_records(vec![cancellation]);
     check_listing(&mut cluster);
@@ -633,5 +631,113 @@ fn name_of_a_destroyed_key_is_refused_before_the_erasure() {
             let code = get_error_code(cluster.execute_request(node_id, request));
             assert_eq!(code, Some(ErrorCode::KeyDisabled), "node_id {node_id}");
         }
+    }
+}
+
+/// The key cannot move. Two of its holders and the successor of a third have counted the period.
+#[test]
+fn successor_without_a_share_counts_the_period_for_no_holder() {
+    for has_corrupt_holder in [false, true] {
+        let (mut cluster, key, key_id, holders @ [drained, _, _, informed, corrupt]) =
+            start_with_log();
+        cluster.wait_until_settled(&key);
+        drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Deal(_)));
+        let successor = cluster.add_node();
+        cluster.change_layout(&[successor], &[drained]);
+        cluster.run_for(10 * SECOND);
+        holders[..3].iter().for_each(|holder| cluster.crash_node(*holder));
+        let schedule = cluster.propose_schedule(key_id, WAITING_PERIOD);
+        assert!(cluster.publish_proposal(&schedule));
+        cluster.run_for(WAITING_PERIOD + 20 * SECOND);
+        holders[..3].iter().for_each(|holder| cluster.restart_node(*holder));
+        cluster.set_key_status(key_id, KeyStatus::Destroyed);
+        cluster.run_for(WAITING_PERIOD / 2);
+        if has_corrupt_holder {
+            let certificate = create_certificate(&cluster, key_id, [informed, corrupt, successor]);
+            send_certificate(&mut cluster, corrupt, &holders[..3], certificate);
+        }
+        let list_share_counts =
+            |cluster: &Cluster| holders.map(|holder| list_shares(cluster, holder, key_id).len());
+        assert_eq!(list_share_counts(&cluster), [1; 5], "has_corrupt_holder {has_corrupt_holder}");
+        cluster.run_for(WAITING_PERIOD);
+        assert_eq!(list_share_counts(&cluster), [0; 5], "has_corrupt_holder {has_corrupt_holder}");
+    }
+}
+
+/// S7: the former holders have counted the period before the new ones, and their layout is active.
+#[test]
+fn listing_is_determined_after_a_late_cancellation_for_a_moved_key() {
+    let (mut cluster, key, key_id, former_holders) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    let schedule = cluster.propose_schedule(key_id, WAITING_PERIOD);
+    assert!(cluster.publish_proposal(&schedule));
+    cluster.run_for(WAITING_PERIOD + 20 * SECOND);
+    let added = [(); 5].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &former_holders);
+    cluster.wait_until("the old layout has no keys", can_retire);
+    let cancellation = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(WAITING_PERIOD);
+    wait_for_erasure(&mut cluster, key_id);
+    cluster.publish_records(vec![cancellation]);
+    cluster.run_for(10 * SECOND);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.restart_node(node_id));
+    check_key_is_absent(&mut cluster, added[0], key_id);
+}
+
+/// Three holders of the old layout are removed, so they cannot vote.
+#[test]
+fn removed_holders_of_an_active_layout_delay_no_erasure() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    let added = [(); 3].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &holders[..3]);
+    cluster.wait_until("the old layout has no keys", can_retire);
+    holders[..3].iter().for_each(|holder| cluster.remove_node(*holder));
+    destroy_key(&mut cluster, key_id);
+    wait_for_erasure(&mut cluster, key_id);
+    assert_eq!(cluster.get_cluster_state().get_active_layouts().count(), 2);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// S7: a corrupt node or one of 0.2.0-alpha.4 assembles the certificate from the former holders' votes.
+    #[test]
+    #[should_panic(expected = "known issue: the certificate is of an older layout than the row")]
+    fn listing_is_determined_after_a_late_cancellation_with_a_certificate_of_an_older_layout() {
+        let (mut cluster, key, key_id, former_holders) = start_with_key(5);
+        cluster.wait_until_settled(&key);
+        let added = [(); 5].map(|()| cluster.add_node());
+        cluster.change_layout(&added, &former_holders);
+        cluster.wait_until("the old layout has no keys", can_retire);
+        drop_messages(&mut cluster, |_, _, message| {
+            matches!(message, Message::Erasure(ErasureMessage::Votes(_)))
+        });
+        cluster.schedule_destruction(key_id);
+        let cancellation =
+            cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+        cluster.set_key_status(key_id, KeyStatus::Destroyed);
+        cluster.run_for(10 * SECOND);
+        let certificate = ErasureCertificate {
+            layout: key.record.layout,
+            ..create_certificate(&cluster, key_id, [1, 2, 3].map(NodeId))
+        };
+        send_certificate(&mut cluster, NodeId(1), &added, certificate);
+        wait_for_erasure(&mut cluster, key_id);
+        cluster.publish_records(vec![cancellation]);
+        cluster.run_for(10 * SECOND);
+        cluster.list_nodes().into_iter().for_each(|node_id| cluster.restart_node(node_id));
+        cluster.run_for(60 * SECOND);
+        let listing =
+            Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 100 };
+        let request = cluster.create_request(listing);
+        let Ok(Response::KeyPage(page)) = cluster.execute_request(added[0], request) else {
+            panic!("the listing has failed");
+        };
+        assert!(
+            page.check_determined().is_ok(),
+            "known issue: the certificate is of an older layout than the row"
+        );
     }
 }
