@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use keymend_protocol::KeyId;
 use keymend_protocol::cluster::ClusterState;
@@ -46,6 +45,8 @@ pub struct SalvageReport {
     pub skipped_keys: BTreeSet<KeyId>,
     /// The keys of which a version of the source was left out, because the node has a newer one or too many.
     pub conflicting_keys: BTreeSet<KeyId>,
+    /// The destroyed keys whose shares were left out, because the node has their erasure certificate.
+    pub erased_keys: BTreeSet<KeyId>,
 }
 
 /// Merges the shares in `sources`, data directories or share files of the same node in any order,
@@ -72,7 +73,6 @@ pub fn salvage_shares(
     // The node's start stores the changes of the cluster file, because it also logs them.
     let cluster = ClusterStore::read_state(&directory, file_state)?.1;
     directory.raise_format(keymend_store::BASE_DIRECTORY_FORMAT)?;
-    let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
 
     let entries = entries
         .into_iter()
@@ -93,9 +93,6 @@ pub fn salvage_shares(
         for (key, value) in file.values {
             let key_id = KeyId(key);
             source_keys.insert(key_id);
-            if cluster.is_key_destroyed(&key_id, unix_ms) {
-                continue;
-            }
             match verify_versions(config, &cluster, key_id, &value) {
                 Ok(versions) => source_versions.entry(key_id).or_default().push(versions),
                 Err(error) => drop(report.invalid_keys.insert(key_id, error.to_string())),
@@ -105,6 +102,12 @@ pub fn salvage_shares(
     for (key_id, mut sources) in source_versions {
         let (entry, is_replaceable) =
             (entries.entry(key_id).or_default(), replaceable_keys.contains(&key_id));
+        if is_erased(entry, &cluster) {
+            report
+                .erased_keys
+                .extend(lacks_share(entry, sources.iter().flatten()).then_some(key_id));
+            continue;
+        }
         if !is_replaceable && sources.iter().any(|versions| erases_imported_share(entry, versions))
         {
             report.skipped_keys.insert(key_id);
@@ -155,6 +158,13 @@ pub fn salvage_shares(
     }
     store.sync_erasures()?;
     Ok(report)
+}
+
+/// T7: without a certificate, a cancellation can still keep a destroyed key. Otherwise the node erases it again.
+fn is_erased(entry: &KeyEntry, cluster: &ClusterState) -> bool {
+    entry.is_empty()
+        && (entry.erasure_certificate.as_ref())
+            .is_some_and(|certificate| certificate.destruction.is_winner(cluster))
 }
 
 fn find_settled_id(versions: &[HeldVersion]) -> Option<VersionId> {

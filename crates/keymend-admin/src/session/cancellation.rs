@@ -17,9 +17,10 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 const QUERY_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Session {
-    /// Refuses a `change` that cancels the destruction of a key whose shares are erased, or does so offline.
+    /// Refuses a `change` that cancels destructions offline, or only of keys whose shares are erased.
     ///
     /// Silent holders do not prevent a cancellation, because their return would start the erasure.
+    /// Neither does an erased key beside one that the change can still keep.
     pub(super) async fn check_cancellations(&self, change: &Change) -> Result<()> {
         let (state, now_ms) = (self.get_state(), get_unix_time_ms());
         let key_ids = list_statuses(change).map(|record| record.key_id);
@@ -29,8 +30,9 @@ impl Session {
             return Err(Refusal::OfflineCancellation { key_id }.into());
         }
         let presences = self.fetch_presences(key_ids, |_| true).await;
-        let erased = presences.into_iter().find(|(_, presence)| *presence == KeyPresence::Absent);
-        erased.map_or(Ok(()), |(key_id, _)| Err(Refusal::DestroyedKey { key_id }.into()))
+        let are_all_erased = presences.iter().all(|(_, presence)| *presence == KeyPresence::Absent);
+        let erased = presences.first().filter(|_| are_all_erased);
+        erased.map_or(Ok(()), |&(key_id, _)| Err(Refusal::DestroyedKey { key_id }.into()))
     }
 
     /// Fails unless 3 holders keep their share of each key whose destruction `change` cancels, or that
@@ -52,6 +54,22 @@ impl Session {
         };
         let key_ids = list_statuses(change).filter(needs_shares).map(|record| record.key_id);
         let mut key_ids = Vec::from_iter(key_ids.filter(|_| self.cluster_status.is_some()));
+        let has_informed_holder = |key_id: &&KeyId| {
+            (state.get_active_layouts())
+                .flat_map(|layout| layout.select_holders(key_id.get_seed()))
+                .any(|holder| informed.contains(&holder))
+        };
+        let unprotected_ids =
+            Vec::from_iter(key_ids.iter().filter(|key_id| !has_informed_holder(key_id)));
+        ensure!(
+            unprotected_ids.is_empty(),
+            Error::Incomplete(format!(
+                "no holder of the keys {} has stored the cancellation, so they can be ERASED as soon as all their \
+                 holders run; keep one holder of each stopped until another has stored a `keymend key disable`, \
+                 which needs no quorum",
+                format_list(unprotected_ids)
+            ))
+        );
         loop {
             let mut presences =
                 self.fetch_presences(key_ids, |node_id| informed.contains(node_id)).await;
@@ -64,7 +82,8 @@ impl Session {
                 Instant::now() < deadline,
                 Error::Incomplete(format!(
                     "fewer than 3 holders that have the cancellation confirm their shares of the keys {}, \
-                     which may be erased; repeat `keymend key enable` once all holders run",
+                     which may be erased; any other key of the change is kept; repeat `keymend key enable` \
+                     once all holders run",
                     format_list(key_ids)
                 ))
             );

@@ -258,6 +258,93 @@ async fn enabling_of_an_erased_key_never_succeeds() {
     workspace.expect_error(4, &enabling, "may be erased");
 }
 
+/// T7, T12: no node stores an enabling without a commit.
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_that_no_holder_stores_advises_a_disabling_that_keeps_the_key() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let key = format!("{key_id} {APPROVAL}");
+    workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1ms"));
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.expect_error(4, &format!("key destroy {key}"), "");
+    for node_id in [3, 4] {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    let (_, error) = workspace.run_with_code(4, &format!("key enable {key} --force"));
+    assert!(
+        error.contains("keep one holder of each stopped")
+            && error.contains("`keymend key disable`")
+            && !error.contains("once all holders run"),
+        "{error}"
+    );
+    workspace.run_with_code(4, &format!("key disable {key}"));
+    for node_id in [3, 4, 5] {
+        cluster.restart_node(NodeId(node_id)).await.unwrap();
+    }
+    wait_until("3 holders confirm their shares", || {
+        // The disabling has outdated the forced change in the cluster file.
+        let discard = "cluster sync --discard-withheld --operator-key operator-1.key";
+        workspace.build_command(discard).output().unwrap();
+        workspace.build_command(&format!("key enable {key}")).output().unwrap().status.success()
+    });
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+/// T7
+#[tokio::test(flavor = "multi_thread")]
+async fn erased_key_prevents_no_cancellation_for_another_key() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let [erased_id, kept_id] =
+        [(); 2].map(|()| workspace.run_command("key create --scheme ed25519"));
+    let keys = format!("{erased_id} {kept_id} {APPROVAL}");
+    workspace.run_command(&format!("key schedule-destruction {keys} --waiting-period 1ms"));
+    workspace.run_command(&format!("key destroy {erased_id} {APPROVAL}"));
+    workspace.wait_for_erasure(&erased_id);
+    wait_until("all holders have erased", || {
+        (1..=5).all(|node_id| count_held_keys(&workspace, node_id) == 1)
+    });
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.expect_error(4, &format!("key destroy {kept_id} {APPROVAL}"), "");
+    let (_, error) = workspace.run_with_code(4, &format!("key enable {keys}"));
+    assert!(error.contains(&format!("of the keys {erased_id}, which")), "{error}");
+    cluster.restart_node(NodeId(5)).await.unwrap();
+    wait_until("the other key signs", || {
+        let mut command = workspace.build_command(&format!("sign {kept_id} --message 00"));
+        command.output().unwrap().status.success()
+    });
+}
+
+/// T7, T8: the stopped holder delays the erasure of one key, and node 1 has erased the other.
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_omits_a_destroyed_key_only_if_the_node_has_its_certificate() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let [erased_id, kept_id] =
+        [(); 2].map(|()| workspace.run_command("key create --scheme ed25519"));
+    let keys = format!("{erased_id} {kept_id} {APPROVAL}");
+    workspace.run_command(&format!("key schedule-destruction {keys} --waiting-period 1ms"));
+    wait_until("node 1 has both shares", || count_held_keys(&workspace, 1) == 2);
+    let path = workspace.get_path("node-1/data/shares");
+    std::fs::copy(&path, workspace.get_path("backup")).unwrap();
+    workspace.run_command(&format!("key destroy {erased_id} {APPROVAL}"));
+    wait_until("node 1 has erased its share", || {
+        let presence = workspace.run_json("node status 1");
+        presence["keys"]["held"] == 1 && !presence["waits"].to_string().contains("erasure")
+    });
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.expect_error(4, &format!("key destroy {kept_id} {APPROVAL}"), "");
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    let key = kept_id.parse::<keymend_protocol::KeyId>().unwrap().0;
+    let operations = [keymend_store::WriteOperation::Delete { key }];
+    crate::fencing::read_entries(&cluster, 1).0.write_batch(&operations).unwrap();
+    workspace.wait_for_unlock(1);
+    let report = workspace.run_json("node salvage backup --config node-1/node.toml");
+    assert_eq!(report["salvaged_key_count"], 1, "{report}");
+    assert_eq!(report["erased_keys"], json!([erased_id]));
+}
+
 impl Workspace {
     /// Waits until 3 holders report that they have no share of `key_id`.
     pub fn wait_for_erasure(&self, key_id: &str) {

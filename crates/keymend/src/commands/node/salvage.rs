@@ -55,6 +55,13 @@ impl Arguments {
                 crate::output::format_list(&report.conflicting_keys)
             ));
         }
+        if !report.erased_keys.is_empty() {
+            context.output.print_note(format_args!(
+                "warning: this node has the erasure certificates of these destroyed keys, so their shares were \
+                 left out: {}; salvage again if a cancellation keeps one",
+                crate::output::format_list(&report.erased_keys)
+            ));
+        }
         if let Some((key_id, problem)) = report.invalid_keys.first_key_value() {
             let message = format!(
                 "{} keys of the source do not verify, for example key_id {key_id}: {problem}; check \
