@@ -18,9 +18,12 @@ and rechecks are limited to 1,000 per second. New evidence, such as a listing, a
 Among 1,000 rechecks per second some miss an answer. A lost key now keeps its verdict for up to 3 immediate further rounds while the late holder is responsive. And a key that a
 briefly silent holder had blocked waited behind all rechecks, since only a new link ended that wait. A holder that answers again now ends it too.
 
-**Still open.** In the next run all intact keys were repaired again, within 140 s of the helper's return. But one replacement, on a core that it shared, then stopped concluding rounds and answering queries,
-and up to 9,676 lost keys per node stayed `blocked` for the remaining 50 s. The cause is not confirmed. Each return of a holder scanned all 300,000 tasks on the event loop, which can make the peers look silent again.
-That scan now uses an index; no run on real processes has followed.
+**Scans of all tasks.** In the next run all intact keys were repaired again. But when one replacement's last `pending` key ended, it stopped concluding rounds and answering queries,
+and up to 9,676 lost keys per node stayed `blocked` for the remaining 50 s. Several functions scanned all 300,000 tasks on the event loop: at each return of a holder, and, once no key was `pending`,
+for status reports, listings, summaries and inventory pages. They now use two indexes, `resumable_keys` and `undecided_keys`, which the simulator compares with the tasks.
+
+With both, the tester's script passed in its one run, with 6 nodes on 4 cores of a busy machine. About 270 s after the helper's return, each replacement had repaired its 200,000 intact keys and reported all 299,352 lost ones.
+`key list` then took 195 s. No profile of the stalled node exists, so the scans are the cause by reading only. No test fails without the indexes, since simulated time does not count that work.
 
 **Cost.** With over 15,000 lost keys, each is queried less often than every 15 s. That delays only changes that no inventory shows. A lost key still keeps its whole task, of about 4.7 KB.
 
