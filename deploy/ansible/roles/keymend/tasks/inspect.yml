@@ -1,7 +1,7 @@
 # Adds the host to the group keymend_repairs if its node is stopped or not ready, or its last restart
 # has not finished.
-- name: Check that the node runs and has finished its last restart
-  ansible.builtin.shell: systemctl is-active --quiet keymend && test ! -e {{ keymend_stop_marker | quote }}
+- name: Check that the node runs
+  ansible.builtin.command: systemctl is-active --quiet keymend
   register: keymend_activity
   changed_when: false
   failed_when: false
@@ -19,7 +19,18 @@
   failed_when: false
   check_mode: false
 
+# The marker of an earlier run would make `can-stop` refuse the repair of other nodes.
+- name: Remove the marker of a ready node
+  ansible.builtin.file: { path: "{{ keymend_stop_marker }}", state: absent }
+  when: keymend_activity.rc == 0 and keymend_report.rc == 0 and (keymend_report.stdout | from_json).is_ready
+
+- name: Check whether the node's last restart has finished
+  ansible.builtin.stat: { path: "{{ keymend_stop_marker }}" }
+  register: keymend_marker
+
 - name: Select the node for a repair
   ansible.builtin.group_by: { key: keymend_repairs }
-  when: keymend_activity.rc != 0 or (keymend_report.rc == 0 and not (keymend_report.stdout | from_json).is_ready)
+  when: >-
+    keymend_activity.rc != 0 or keymend_marker.stat.exists
+    or (keymend_report.rc == 0 and not (keymend_report.stdout | from_json).is_ready)
   changed_when: false

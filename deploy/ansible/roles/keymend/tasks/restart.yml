@@ -22,7 +22,6 @@
         mode: "0644"
         access_time: preserve
         modification_time: preserve
-      register: keymend_marking
 
     - name: Check that every key keeps 3 holders
       ansible.builtin.command:
@@ -39,9 +38,10 @@
       changed_when: false
       failed_when: false
 
+    # Also that of an interrupted run, since two such markers would block each other.
     - name: Remove the marker of a refused stop
       ansible.builtin.file: { path: "{{ keymend_stop_marker }}", state: absent }
-      when: keymend_verdict.rc != 0 and keymend_marking is changed
+      when: keymend_verdict.rc != 0
 
     - name: Report a refused stop
       ansible.builtin.fail: { msg: "{{ keymend_verdict.stderr or keymend_verdict.msg }}" }
