@@ -9,7 +9,7 @@ use super::selection::{Choice, scale_response_time};
 use crate::attempts::Cause;
 use crate::key::KeyRecord;
 use crate::peer_health::{MAX_JITTER, PeerHealth};
-use crate::sign::interface::{AttemptPlan, Progress, Start};
+use crate::sign::interface::{AttemptPlan, Progress, SIGNING_TIMEOUT, Start};
 use crate::sign::{AttemptId, Method};
 use crate::{Context, Counter, Instant, NodeId};
 
@@ -64,7 +64,14 @@ pub(super) fn find_longest(
 impl Attempt {
     /// Returns when `phase` usually ends. This node's own jobs are never late: a hedge would wait too.
     fn get_due_time(&self, context: &Context) -> Option<Instant> {
-        let response_time = find_longest(context, &self.peers, PeerHealth::get_usual_response_time);
+        // A queue that grows at one of five holders would make any delay usual, although three can avoid it.
+        let max_queueing = match self.method {
+            Method::EcdsaFive => context.limits.latency_target / 6,
+            _ => SIGNING_TIMEOUT,
+        };
+        let response_time = find_longest(context, &self.peers, |health| {
+            health.get_usual_response_time().min(health.get_round_trip() + max_queueing)
+        });
         let refill_time = response_time * self.has_awaited_refill.into();
         match self.phase {
             Phase::Computing | Phase::Aggregating => None,
