@@ -1,0 +1,17 @@
+# What the fixes of 0.2.0-alpha.5 cost
+
+`scenarios/brief.toml` and the co-signer's benchmark ran alternately at a082da2f and at 3b912549, three times each, on an otherwise idle AMD EPYC virtual machine with 32 cores.
+3b912549 has the first fixes of the audit log, the repair schedule, the catalog and the ledger. No request failed or was late.
+
+| Measure | a082da2f | 3b912549 |
+|---|---|---|
+| CPU per signature, µs | 2,393; 2,446; 2,499 | 2,403; 2,434; 2,466 |
+| ECDSA median, ms | 2.8; 3.0; 2.9 | 2.7; 2.7; 2.9 |
+| Slowest request, ms | 17; 19; 22 | 24; 33; 19 |
+| p99 during the rebuild, ms | 14; 12; 16 | 16; 21; 16 |
+| Rebuild of about 6,250 shares, s | 0.22; 0.25; 0.26 | 0.25; 0.24; 0.24 |
+| Creating 60,000 keys, s | 21.3; 21.2; 22.9 | 26.1; 28.8; 27.7 |
+| Co-signer's CPU per request at 4,000/s, ms | 0.308; 0.297; 0.303 | 0.346; 0.339; 0.343 |
+| Ledger after 60,000 transfers, MB | 45 | 54 |
+
+Signing and the rebuild cost the same. Creations take 30% longer, probably because each now waits until its cell has synced the catalog row, and because key events start a sync of the audit log. The two were not timed separately.
