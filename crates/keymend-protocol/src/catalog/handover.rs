@@ -1,4 +1,5 @@
 //! K5: a key without shares does not move, so its old cell replicates its row to its new cell.
+//! The former holders of a moved key do so too, because its new holders can be lost before they announce it.
 //!
 //! While several layouts are active, each node scans its rows for such keys, one batch at a time. It
 //! counts as awaiting a move until the new cell has acknowledged them all, which blocks a retirement.
@@ -14,6 +15,7 @@ use super::table::{CatalogTable, start_table_job};
 use super::{CatalogResult, CatalogTimer, Row, SLICE_DURATION};
 use crate::cluster::{Cell, Member, Placement, count_placeable, has_quorum};
 use crate::entry_map::EntryMap;
+use crate::key::PackedEntry;
 use crate::{Context, KeyId, NodeId};
 
 /// The rows that one job reads, and those that it selects at most.
@@ -27,6 +29,8 @@ const ATTEMPTS_PER_ROTATION: usize = 4;
 /// What determines the rows that a node hands over.
 #[derive(Clone, Default)]
 struct Selection {
+    /// This node, once it has a layout.
+    node_id: Option<NodeId>,
     /// The newest layout, and the older active ones from whose cell of this node a key can leave.
     newest: Option<Arc<Placement>>,
     old_layouts: Vec<Arc<Placement>>,
@@ -65,7 +69,8 @@ impl Selection {
     fn from_context(context: &Context) -> Self {
         let mut layouts = context.cluster.get_active_layouts();
         let Some(newest) = layouts.next() else { return Self::default() };
-        let mut selection = Self { newest: Some(newest.clone()), ..Self::default() };
+        let mut selection =
+            Self { node_id: Some(context.id), newest: Some(newest.clone()), ..Self::default() };
         for layout in layouts {
             let Some(cell) = layout.find_cell(context.id) else { continue };
             if newest.get_layout().cells.iter().all(|new_cell| has_majority_in(cell, new_cell)) {
@@ -92,21 +97,27 @@ impl Selection {
 
     /// Returns the index of the old layout from which `node_id` hands `row` over, if it does.
     ///
-    /// A holder does so if it has no entry that awaits or shows a move. Any member of the cell does
+    /// A holder does so if it has a forwarding record, or lacks the version. Any member of the cell does
     /// so if 3 holders are silent. Without 3 witnesses no node can, and a retirement accepts key loss.
-    fn find_layout_index(&self, node_id: NodeId, entries: &EntryMap, row: &Row) -> Option<usize> {
+    fn find_layout_index(
+        &self,
+        node_id: NodeId,
+        entry: Option<&PackedEntry>,
+        row: &Row,
+    ) -> Option<usize> {
         let seed = row.key_id.get_seed();
         let is_silent = |node_id: &NodeId| self.silent_nodes.contains(node_id);
         let lacks_entry = || {
-            let floor = entries.get(&row.key_id).and_then(|entry| entry.get_floor());
+            let floor = entry.and_then(PackedEntry::get_floor);
             floor.is_none_or(|floor| row.is_above(floor))
         };
         let newest = self.newest.as_ref()?;
+        let is_forwarded = entry.is_some_and(has_forwarding_record);
         self.old_layouts.iter().position(|layout| {
             let cell = layout.select_cell(seed);
-            row.rank.0 <= layout.get_id()
+            (is_forwarded || row.rank.0 <= layout.get_id())
                 && cell.members.iter().any(|member| member.node_id == node_id)
-                && ((layout.is_holder(seed, node_id) && lacks_entry())
+                && ((layout.is_holder(seed, node_id) && (is_forwarded || lacks_entry()))
                     || (!self.silent_nodes.is_empty()
                         && has_quorum(&layout.select_holders(seed), is_silent)))
                 && !has_majority_in(cell, newest.select_cell(seed))
@@ -126,7 +137,10 @@ impl Selection {
             if index == SLICE_ROWS || rows.len() == MAX_BATCH_ROWS {
                 return Some(HandoverSlice { rows, next_key_id: Some(row.key_id) });
             }
-            rows.extend(self.find_layout_index(node_id, entries, row).map(|index| (*row, index)));
+            rows.extend(
+                self.find_layout_index(node_id, entries.get(&row.key_id), row)
+                    .map(|index| (*row, index)),
+            );
         }
         Some(HandoverSlice { rows, next_key_id: None })
     }
@@ -144,9 +158,29 @@ impl Handover {
     /// Scans again if one of `rows`, which this node has just learned, needs a handover.
     pub(super) fn record_new_rows(&mut self, context: &Context, rows: &[Row]) {
         let entries = context.keys.get_entries();
-        let is_selected =
-            |row| self.selection.find_layout_index(context.id, entries, row).is_some();
+        let is_selected = |row: &Row| {
+            self.selection.find_layout_index(context.id, entries.get(&row.key_id), row).is_some()
+        };
         self.needs_scan = self.needs_scan || rows.iter().any(is_selected);
+    }
+
+    /// Adds the row of `entry` to the batch if it is a forwarding record, in the step in which its
+    /// share stops counting as awaiting a move. A scan finds the rows that exceed [`MAX_BATCH_ROWS`].
+    pub(super) fn record_moved_key(&mut self, entry: &PackedEntry) {
+        let forwarded_row = has_forwarding_record(entry).then(|| Row::from_entry(entry)).flatten();
+        let Some((row, node_id)) = forwarded_row.zip(self.selection.node_id) else { return };
+        match self.selection.find_layout_index(node_id, Some(entry), &row) {
+            Some(_) if self.batch.len() >= MAX_BATCH_ROWS => self.needs_scan = true,
+            Some(layout_index) => self.insert_row(row, layout_index),
+            None => {}
+        }
+    }
+
+    fn insert_row(&mut self, row: Row, layout_index: usize) {
+        if row.is_replacement_for(self.batch.get(&row.key_id).map(|pending| &pending.row)) {
+            let pending = PendingRow { row, layout_index, acknowledging_nodes: BTreeSet::new() };
+            self.batch.insert(row.key_id, pending);
+        }
     }
 
     /// Starts again if the layouts or the silent nodes have changed.
@@ -192,9 +226,7 @@ impl Handover {
             return;
         };
         self.next_key_id = next_key_id;
-        self.batch.extend(rows.into_iter().map(|(row, layout_index)| {
-            (row.key_id, PendingRow { row, layout_index, acknowledging_nodes: BTreeSet::new() })
-        }));
+        rows.into_iter().for_each(|(row, layout_index)| self.insert_row(row, layout_index));
         self.request_batch(context);
         self.schedule_slice(context);
     }
@@ -226,7 +258,8 @@ impl Handover {
         }
         if self.batch.is_empty() {
             // These witnesses have links to the new cell, so the next batch keeps them.
-            self.attempt_count -= (self.attempt_count - 1) % ATTEMPTS_PER_ROTATION + 1;
+            let rotation = self.attempt_count.saturating_sub(1) / ATTEMPTS_PER_ROTATION;
+            self.attempt_count = rotation * ATTEMPTS_PER_ROTATION;
             self.schedule_slice(context);
         }
     }
@@ -253,11 +286,24 @@ impl Handover {
         let cells =
             self.selection.old_layouts.iter().filter_map(|layout| layout.find_cell(context.id));
         let witnesses = Vec::from_iter(cells.map(|cell| select_witnesses(context, cell, rotation)));
-        let requests = self.batch.values().flat_map(|pending| {
-            witnesses[pending.layout_index].iter().map(|witness| (*witness, pending.row))
-        });
+        let mut requests = Vec::new();
+        for PendingRow { row, layout_index, .. } in self.batch.values() {
+            // The former holders have the row of a moved key first, and a pass brings it to the others.
+            let holders = (rotation.is_multiple_of(2)
+                && context.keys.get_entries().get(&row.key_id).is_some_and(has_forwarding_record))
+            .then(|| {
+                self.selection.old_layouts[*layout_index].select_holders(row.key_id.get_seed())
+            })
+            .filter(|holders| holders.contains(&context.id));
+            let witnesses = holders.as_ref().map_or(&witnesses[*layout_index][..], |ids| &ids[..]);
+            requests.extend(witnesses.iter().map(|witness| (*witness, *row)));
+        }
         request_attestations(context, requests);
     }
+}
+
+fn has_forwarding_record(entry: &PackedEntry) -> bool {
+    entry.get_unpacked().is_some_and(|entry| entry.successor.is_some())
 }
 
 /// Returns this node, and other responsive members of `cell` from as many zones as possible.

@@ -337,6 +337,7 @@ impl Catalog {
         if self.has_scanned && entry.get_floor() > previous.and_then(PackedEntry::get_floor) {
             Row::from_entry(entry).into_iter().for_each(|row| self.queue_row(row));
         }
+        self.handover.record_moved_key(entry);
     }
 
     /// K3: the rows that concern this node depend on the layouts, and a new one can have other voters.

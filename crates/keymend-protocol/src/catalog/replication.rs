@@ -2,12 +2,13 @@
 //!
 //! A requester asks witnesses for a row. Each attests its own row to the key's cell. A member of
 //! that cell stores a row that 3 possible holders attest (K2), syncs it, and tells the requester.
+//! During a layout change, a member that already has the row needs only the requester's attestation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::decide::has_witnesses;
-use super::table::start_table_job;
+use super::table::{CatalogTable, start_table_job};
 use super::{CatalogMessage, CatalogResult, CatalogTimer, MAX_MESSAGE_ROWS, Row};
 use crate::{Context, Instant, KeyId, NodeId};
 
@@ -43,6 +44,8 @@ pub(super) struct Replication {
     /// The senders of each attestation, in the current generation and the previous one.
     witnesses: [BTreeMap<RequestedRow, BTreeSet<NodeId>>; 2],
     unwritten_rows: BTreeSet<RequestedRow>,
+    /// The rows that their requesters have attested. They are acknowledged only if the table has them.
+    unproven_rows: BTreeSet<RequestedRow>,
     /// The rows that each node has requested, and those that it has attested, since the last tick.
     request_counts: BTreeMap<NodeId, usize>,
     attestation_counts: BTreeMap<NodeId, usize>,
@@ -103,7 +106,10 @@ impl Replication {
             if cells.iter().any(|cell| has_witnesses(&cell.members, |id| senders.contains(id))) {
                 current.remove(&key);
                 insert_bounded(&mut self.unwritten_rows, key);
+                self.unproven_rows.remove(&key);
                 accepted_rows.push(row);
+            } else if sender == requester && cells.len() > 1 {
+                insert_bounded(&mut self.unproven_rows, key);
             }
         }
         self.schedule_batch(context);
@@ -124,16 +130,15 @@ impl Replication {
         self.has_job = true;
         let lookups = std::mem::take(&mut self.lookups);
         let mut synced_rows = Vec::from_iter(std::mem::take(&mut self.unwritten_rows));
+        let unproven_rows = std::mem::take(&mut self.unproven_rows);
         start_table_job(context, move |mut table| {
+            synced_rows.extend(find_own_rows(&mut table, unproven_rows));
             let rows = synced_rows.iter().map(|(row, _)| *row);
             if !synced_rows.is_empty() && table.store_rows_durably(rows).is_none() {
                 synced_rows.clear();
             }
-            let found_rows = lookups.into_iter().filter_map(|(row, requester)| {
-                let own_row = *table.read_rows(row.key_id..=row.key_id, 1)?.first()?;
-                (own_row.rank >= row.rank).then_some((own_row, requester))
-            });
-            CatalogResult::Replicated(BatchResult { found_rows: found_rows.collect(), synced_rows })
+            let found_rows = find_own_rows(&mut table, lookups);
+            CatalogResult::Replicated(BatchResult { found_rows, synced_rows })
         });
     }
 
@@ -147,7 +152,9 @@ impl Replication {
 
     /// A stalled job delays no attestation of an entry's row.
     fn has_pending_batch(&self) -> bool {
-        let needs_job = !self.lookups.is_empty() || !self.unwritten_rows.is_empty();
+        let needs_job = [&self.lookups, &self.unwritten_rows, &self.unproven_rows]
+            .iter()
+            .any(|rows| !rows.is_empty());
         !self.unsent_rows.is_empty() || (needs_job && !self.has_job)
     }
 
@@ -157,6 +164,15 @@ impl Replication {
             context.start_timer(self.next_batch_at.max(now) - now, CatalogTimer::ReplicateBatch);
         }
     }
+}
+
+/// Returns the row in `table` for each of `rows`, if its rank is at least the requested one.
+fn find_own_rows(table: &mut CatalogTable<'_>, rows: BTreeSet<RequestedRow>) -> Vec<RequestedRow> {
+    let own_rows = rows.into_iter().filter_map(|(row, requester)| {
+        let own_row = *table.read_rows(row.key_id..=row.key_id, 1)?.first()?;
+        (own_row.rank >= row.rank).then_some((own_row, requester))
+    });
+    own_rows.collect()
 }
 
 /// Returns whether `node_id` is responsive, and its release takes part in replications.
@@ -189,10 +205,11 @@ fn send_attestations(
 ) {
     let mut attestations = Vec::new();
     for (row, requester) in rows {
-        // Only a confirmation requests a row of the newest layout, and it awaits no holder.
+        // A holder requests a row of the newest layout only for a confirmation, which awaits no holder.
         let holders = (context.cluster.get_newest_layout())
             .filter(|newest| is_requested_layout && newest.get_id() == row.rank.0)
-            .map(|newest| newest.select_holders(row.key_id.get_seed()));
+            .map(|newest| newest.select_holders(row.key_id.get_seed()))
+            .filter(|holders| holders.contains(&requester));
         let replicas = list_replicas(context, &row.key_id)
             .filter(|node_id| holders.is_none_or(|holders| !holders.contains(node_id)));
         attestations.extend(replicas.map(|node_id| (node_id, (row, requester))));

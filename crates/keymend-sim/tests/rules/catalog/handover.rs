@@ -88,6 +88,51 @@ fn key_that_is_lost_during_a_layout_change_keeps_its_name() {
     }
 }
 
+/// Moves `key` to `new_cell`, and returns once its former holders have erased their shares.
+fn move_key(cluster: &mut Cluster, key: &KeyRecord, new_cell: &[NodeId]) {
+    publish_layout(cluster, 2, new_cell);
+    cluster.wait_until("the former holders have no share", |cluster| {
+        key.holders.iter().all(|node_id| cluster.get_node(*node_id).get_status().keys.held == 0)
+    });
+}
+
+#[test]
+fn key_that_is_lost_directly_after_its_move_keeps_its_name() {
+    for restarts_former_holders in [false, true] {
+        let (mut cluster, key, new_cell) = start_with_two_cells();
+        drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Catalog(_)));
+        move_key(&mut cluster, &key, &new_cell);
+        let new_holders = cluster.get_holders(key.key_id);
+        new_holders.iter().for_each(|node_id| cluster.destroy_node(*node_id));
+        if restarts_former_holders {
+            key.holders.iter().for_each(|node_id| cluster.restart_node(*node_id));
+        }
+        assert!(
+            new_cell
+                .iter()
+                .filter(|node_id| !new_holders.contains(node_id))
+                .all(|node_id| cluster.find_row(*node_id, key.key_id).is_none())
+        );
+        cluster.clear_frame_hook();
+        new_holders.iter().for_each(|node_id| cluster.replace_node(*node_id));
+        assert_lost_after_retirement(&mut cluster, key.key_id, &[]);
+    }
+}
+
+/// The 3 running nodes of the old cell have rows of 2 versions, so they cannot attest one.
+#[test]
+fn moved_key_blocks_no_retirement_without_most_of_its_old_cell() {
+    let (mut cluster, key, new_cell) = start_with_two_cells();
+    move_key(&mut cluster, &key, &new_cell);
+    let mut lost_nodes = cluster.list_nodes();
+    lost_nodes.retain(|node_id| !new_cell.contains(node_id) && !key.holders.contains(node_id));
+    lost_nodes.drain(..2);
+    lost_nodes.extend(&key.holders[1..]);
+    lost_nodes.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    cluster.run_for(20 * SECOND);
+    wait_for_retirement(&mut cluster, &lost_nodes);
+}
+
 #[test]
 fn lost_key_keeps_its_name_through_successive_changes_of_cells() {
     let (mut cluster, key, new_cell) = start_with_lost_key();
