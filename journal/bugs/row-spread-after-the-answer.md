@@ -16,7 +16,7 @@ Every 250 ms the coordinator asks all 5 holders again, so 2 corrupt ones withhol
   It lacks the row like a node that is down at any other time, and K3 counts it so. A corrupt node can delay an answer by that timeout, in a cell below 12 nodes.
 - **P7.** No rule about shares changes. The version has settled before the wait begins.
 
-**What remains.** A slow or stalled node gets the row after the answer. Beside 3 holders of the previous release, the row spreads as before. A read can return a key while its creation's answer still waits.
+**What remains.** A slow or stalled node gets the row after the answer. Beside 3 holders of the previous release, or if one of them coordinates, the row spreads as before. A read can return a key while its creation's answer still waits.
 
 **Cost.** Three more one-way delays, one sync, and up to two batch pauses of 1 ms per cell peer. Each node outside the holders syncs once per batch.
 These runs had 12 nodes of the dev profile on 3 cores of an overloaded machine, with and without the wait in turn. They make 200 single creations and a batch of 2,000. The first was the quietest, and the others are mostly noise:
