@@ -4,7 +4,8 @@
 
 **Cause.** The gateway took -32005 for a rate limit, and a rate limit for an unknown outcome. It resent the transaction before each later payment, and failed each time.
 
-**Fix.** -32005 and an HTTP status of 4xx, except 408 and 499, are refusals, which free the nonce once a lookup has shown that the node lacks the hash. A rate limit stays retryable, and settles no earlier transmission.
+**Fix.** -32005 and an HTTP status of 4xx, except 408 and 499, are refusals, which free the nonce once a lookup has shown that the node lacks the hash. A rate limit stays retryable.
+This fix also claimed that a rate limit settles no earlier transmission, which held for only two wordings: see [later-refusal-freed-an-unknown-nonce.md](later-refusal-freed-an-unknown-nonce.md).
 
 **Open.** -32603 or 5xx can also follow a delivery. If the node always answers one transaction so, later calls get `nonce_blocked` until it is cancelled. Freeing its nonce after some attempts would let a late delivery displace an acknowledged payment.
 

@@ -7,6 +7,11 @@
 **Fix.** Each checkpoint, so also each start and stop, raises `state.generation`. A main file gets its pages only from its log, so its generation never exceeds that of its own log. The first commit after each checkpoint writes that row to the log.
 Before it opens the ledger for writing, the co-signer reads the generation without and with the log, and refuses a lower one. Both connections are read-only, because a close would otherwise merge the stale log.
 
+**Correction.** That argument shows only that a ledger's own log passes. The guard needs the converse, which a model tester refuted twice: a log copied between two checkpoints had the generation of the later main file (199 ether under 100), and a rollback and upgrade restarted the generation at 0.
+Now each group that writes also raises the generation, at the cost of one more page in its commit, and an upgrade starts it at the time in microseconds. So within one history, a log that lacks a commit of the main file has a lower generation. Two copies that have both run are not ordered by it.
+
+**Open.** `sqlite3` merges a stale log without a check, and the result looks like an older ledger. The refusal and the reference warn of that. A main file of format 1 is not checked.
+
 **Limit.** A log of format 1 has no generation. It is refused because its schema or its smaller file size makes that row unreadable. By reading, one with neither would pass, which needs an upgrade that fits into free pages.
 
-**Test.** `older_log_is_refused_and_not_replayed` and `log_of_format_1_beside_a_newer_file_is_refused`.
+**Test.** `older_log_is_refused_and_not_replayed`, `log_of_the_same_checkpoint_is_refused_if_it_lacks_a_commit`, `log_from_before_a_rollback_is_refused` and `log_of_format_1_beside_a_newer_file_is_refused`. `stale_log_that_sqlite3_has_merged_resets_no_limit` is expected to fail.

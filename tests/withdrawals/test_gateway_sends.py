@@ -408,6 +408,47 @@ def test_rate_limit_does_not_free_the_nonce_of_an_unknown_outcome(service):
     assert error_data["blocked_by"] == data["transaction_id"]
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_no_refusal_frees_the_nonce_of_an_unknown_outcome(service, is_restarted):
+    service.node.faults[SEND] = lose_request
+    withdrawals = [service.build_withdrawal() for _ in range(2)]
+    data = service.expect_error(withdrawals[0], -32002, "outcome_unknown")
+    if is_restarted:
+        service.restart_gateway()
+    for code, message in (-32005, "project ID request rate exceeded"), (-32000, "no funds"):
+        answer = {"error": {"code": code, "message": message}}
+        for fields, name in [
+            (data["transaction"], "outcome_unknown"),
+            (withdrawals[1], "nonce_blocked"),
+        ]:
+            service.node.faults[SEND] = lambda _, answer=answer: answer
+            service.expect_error(fields, -32002, name)
+    hashes = [data["transaction_id"], service.withdraw_with_retries(withdrawals[1])]
+    service.assert_paid_once(withdrawals, hashes)
+
+
+def test_repeated_refusal_blocks_no_payment(service):
+    fields = service.build_withdrawal(maxFeePerGas="0x1", gas=hex(21_000))
+    for _ in range(3):
+        fields = service.expect_error(fields, -32000, "node_refused")["transaction"]
+    withdrawal = service.build_withdrawal()
+    service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+
+
+@pytest.mark.parametrize("is_original_mined", [False, True])
+def test_repetition_of_a_refused_fee_increase_is_sent(service, is_original_mined):
+    service.stop_mining()
+    withdrawal = service.build_withdrawal()
+    original_hash = service.withdraw_with_retries(withdrawal)
+    service.node.faults[SEND] = lambda _: 429
+    data = service.expect_error(withdrawal | HIGH_FEES | {"nonce": 0}, -32002, "unavailable")
+    if is_original_mined:
+        service.chain.provider.make_request("evm_mine", [])
+    expected_hash = original_hash if is_original_mined else data["transaction_id"]
+    assert service.withdraw_with_retries(data["transaction"]) == expected_hash
+    service.assert_paid_once([withdrawal], [expected_hash])
+
+
 def test_claim_of_a_known_transaction_needs_a_lookup(service):
     service.node.faults[SEND] = lambda _: {"error": {"code": -32000, "message": "already known"}}
     service.expect_error(service.build_withdrawal(), -32002, "outcome_unknown")

@@ -2,7 +2,7 @@
 //!
 //! Each checkpoint copies `is_complete = 0`, and the next commit sets it to 1 in the log. So a reader
 //! sees 1 with the log, and 0 without it. Only a close, also that of `sqlite3`, copies the 1.
-//! Each checkpoint also raises `generation`, so a log with a lower one is older than the main file.
+//! Each checkpoint and each group that writes raises `generation`, so a log with a lower one is stale.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -43,7 +43,8 @@ pub(super) fn check_log_generation(path: &Path) -> Result<()> {
     };
     // A main file of format 1 has no generation, and one of an interrupted checkpoint needs its log.
     let Ok(main_generation) = read_generation("immutable=1") else { return Ok(()) };
-    let advice = "if the ledger was copied after a regular stop, delete that log";
+    let advice = "do not open it with sqlite3, which would merge that log; if the ledger was copied \
+                  after a regular stop, delete that log";
     let log_generation = read_generation("mode=ro")
         .with_context(|| format!("it is unreadable together with its -wal file; {advice}"))?;
     ensure!(
@@ -60,6 +61,25 @@ pub(super) fn is_log_full(connection: &Connection) -> Result<bool> {
     Ok(page_count >= MAX_LOG_PAGE_COUNT)
 }
 
+pub(super) fn raise_generation(connection: &Connection) -> Result<()> {
+    connection.prepare_cached("UPDATE state SET generation = generation + 1")?.execute([])?;
+    Ok(())
+}
+
+/// Fails if a read transaction stays open. A kill during the wait leaves `is_complete` unchanged.
+pub(super) fn wait_for_readers(connection: &Connection, format: u32) -> Result<()> {
+    // A checkpoint waits only for the readers that precede a commit.
+    connection.pragma_update(None, "user_version", format)?;
+    run_full_checkpoint(connection)
+}
+
+fn run_full_checkpoint(connection: &Connection) -> Result<()> {
+    let is_busy: bool =
+        connection.query_row("PRAGMA wal_checkpoint(FULL)", [], |row| row.get(0))?;
+    ensure!(!is_busy, "another program has an open read transaction on it; end that transaction");
+    Ok(())
+}
+
 /// Must be the last commit before [`finish_checkpoint`], or a part of it.
 pub(super) fn prepare_checkpoint(connection: &Connection) -> Result<()> {
     Ok(connection.execute_batch("UPDATE state SET is_complete = 0, generation = generation + 1")?)
@@ -67,12 +87,10 @@ pub(super) fn prepare_checkpoint(connection: &Connection) -> Result<()> {
 
 /// Like [`finish_checkpoint`], but fails if a reader keeps the last close's 1 in the main file.
 pub(super) fn wait_for_checkpoint(connection: &Connection) -> Result<()> {
-    let is_busy: bool =
-        connection.query_row("PRAGMA wal_checkpoint(FULL)", [], |row| row.get(0))?;
+    let result = run_full_checkpoint(connection);
     // This also precedes a failure, since the reader's close would otherwise copy the 0.
     finish_checkpoint(connection)?;
-    ensure!(!is_busy, "another program has an open read transaction on it; end that transaction");
-    Ok(())
+    result
 }
 
 pub(super) fn finish_checkpoint(connection: &Connection) -> Result<()> {

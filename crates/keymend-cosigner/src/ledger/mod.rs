@@ -101,8 +101,10 @@ impl Ledger {
             }
             connection.execute_batch(
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -65536;
-                 PRAGMA wal_autocheckpoint = 0; BEGIN IMMEDIATE;",
+                 PRAGMA wal_autocheckpoint = 0;",
             )?;
+            checkpoint::wait_for_readers(&connection, format)?;
+            connection.execute_batch("BEGIN IMMEDIATE")?;
             if format == 1 {
                 connection.execute_batch(include_str!("upgrade-2.sql"))?;
                 queue::add_legacy_identities(&connection)?;

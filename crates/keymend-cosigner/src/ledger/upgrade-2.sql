@@ -2,9 +2,9 @@
 -- `uptime_ms` is the total running time of the ledger's co-signers, which no clock can step.
 
 -- `is_complete` is 0 in the main file while the write-ahead log can have later commits.
--- `generation` increases with each checkpoint.
+-- `generation` increases with each commit. It starts at the time in microseconds, to exceed that before a rollback.
 CREATE TABLE state (is_complete INTEGER NOT NULL, generation INTEGER NOT NULL) STRICT;
-INSERT INTO state VALUES (1, 0);
+INSERT INTO state VALUES (1, CAST(unixepoch('subsec') * 1000000 AS INTEGER));
 
 -- Each rule with the keys and recipients that it had. `coverage` is JSON, or NULL if they are unknown.
 CREATE TABLE rule_versions (

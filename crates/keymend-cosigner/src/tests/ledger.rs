@@ -397,6 +397,75 @@ fn older_log_is_refused_and_not_replayed() {
     assert_eq!(ledger.request_transfer(2, 1, START_MS), "denied");
 }
 
+#[tokio::test]
+async fn log_of_the_same_checkpoint_is_refused_if_it_lacks_a_commit() {
+    let test_ledger = TestLedger::create(&format_rules());
+    let assessment = test_ledger.assess_transfer(0, 10);
+    let TestLedger { ledger, directory } = test_ledger;
+    let old_log = fs::read(directory.path().join("ledger-wal")).unwrap();
+    let (handle, _) = LedgerHandle::start_thread(ledger).unwrap();
+    let decide =
+        move |ledger: &mut Ledger, now_ms| ledger.authorize_transaction(&assessment, now_ms);
+    handle.commit_decision(decide).await.unwrap();
+    let copy = tempfile::tempdir().unwrap();
+    for name in ["ledger", "ledger-wal"] {
+        fs::copy(directory.path().join(name), copy.path().join(name)).unwrap();
+    }
+    let path = copy.path().join("ledger");
+    execute_statements(&path, "SELECT * FROM state");
+    fs::write(copy.path().join("ledger-wal"), old_log).unwrap();
+    let error = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
+    assert!(format!("{error:#}").contains("older generation"), "{error:#}");
+}
+
+/// Acts like `sqlite3`, whose close merges the log.
+fn execute_statements(path: &Path, statements: &str) {
+    rusqlite::Connection::open(path).unwrap().execute_batch(statements).unwrap();
+}
+
+#[test]
+fn log_from_before_a_rollback_is_refused() {
+    let roll_back_and_upgrade = |TestLedger { ledger, directory }| {
+        ledger.close_file().unwrap();
+        let statements = include_str!("../ledger/downgrade-1.sql");
+        execute_statements(&directory.path().join("ledger"), statements);
+        TestLedger::open(directory, &format_rules(), START_MS)
+    };
+    // The first rollback frees pages, so that the second upgrade keeps the old log readable.
+    let ledger = roll_back_and_upgrade(TestLedger::create(&format_rules()));
+    let ledger = ledger.restart(&format_rules(), START_MS);
+    let (path, log_path) =
+        (ledger.directory.path().join("ledger"), ledger.directory.path().join("ledger-wal"));
+    let old_log = fs::read(&log_path).unwrap();
+    // The first generation has a resolution of 1 ms.
+    std::thread::sleep(std::time::Duration::from_millis(2));
+    let ledger = roll_back_and_upgrade(ledger);
+    ledger.ledger.close_file().unwrap();
+    fs::write(&log_path, old_log).unwrap();
+    let error = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
+    assert!(format!("{error:#}").contains("older generation"), "{error:#}");
+}
+
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the merged log has reset the limit")]
+fn stale_log_that_sqlite3_has_merged_resets_no_limit() {
+    let mut ledger = TestLedger::create(&format_rules());
+    assert_eq!(ledger.request_transfer(0, 1, START_MS), "ok");
+    let (path, log_path) =
+        (ledger.directory.path().join("ledger"), ledger.directory.path().join("ledger-wal"));
+    let old_log = fs::read(&log_path).unwrap();
+    assert_eq!(ledger.request_transfer(1, 9, START_MS), "ok");
+    let TestLedger { ledger, directory } = ledger;
+    ledger.close_file().unwrap();
+    fs::write(log_path, old_log).unwrap();
+    execute_statements(&path, "SELECT * FROM state");
+    if let Ok(ledger) = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS) {
+        let decision = TestLedger { ledger, directory }.request_transfer(2, 1, START_MS);
+        assert_eq!(decision, "denied", "the merged log has reset the limit");
+    }
+}
+
 #[test]
 fn log_of_format_1_beside_a_newer_file_is_refused() {
     let directory = tempfile::tempdir().unwrap();
@@ -422,7 +491,18 @@ fn start_needs_a_complete_checkpoint() {
     let path = directory.path().join("ledger");
     let reader = rusqlite::Connection::open(&path).unwrap();
     reader.execute_batch("BEGIN; SELECT * FROM transactions").unwrap();
-    let error = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
+    let observer = rusqlite::Connection::open(&path).unwrap();
+    let start = std::thread::spawn(move || {
+        Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err()
+    });
+    while !start.is_finished() {
+        let is_complete: bool =
+            observer.query_row("SELECT is_complete FROM state", [], |row| row.get(0)).unwrap();
+        assert!(is_complete, "a kill during the wait would leave a ledger that is refused");
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    drop(observer);
+    let error = start.join().unwrap();
     assert!(format!("{error:#}").contains("open read transaction"), "{error:#}");
     drop(reader);
     let mut ledger = TestLedger::open(directory, &format_rules(), START_MS);

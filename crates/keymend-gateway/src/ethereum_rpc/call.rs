@@ -1,6 +1,6 @@
 //! The parameter of `eth_sendTransaction`, and the object with which a caller repeats it.
 
-use alloy_primitives::{B256, Bytes, keccak256};
+use alloy_primitives::{B256, Bytes, U256, keccak256};
 use keymend_types::encoding::hash_value;
 use keymend_wallet::Transaction;
 use keymend_wallet::ethereum::EthereumRequest;
@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::error::{INVALID_PARAMS, Result, RpcError};
 use super::history::{CallId, Payment};
 
-/// The field of `data.transaction` that has the call's ID, the digest and any signed bytes, in hex.
+/// The field of `data.transaction` that has the call's ID and its [`Attempt`], in hex.
 ///
 /// The caller carries them, so that they outlast the gateway's process.
 const REPETITION_FIELD: &str = "repetition";
@@ -18,9 +18,11 @@ const REPETITION_FIELD: &str = "repetition";
 pub(super) struct Call {
     pub(super) id: CallId,
     pub(super) request: EthereumRequest,
-    /// Whether `request` is an unchanged `data.transaction` with a nonce. It then replaces nothing.
+    /// Whether `request` is an unchanged `data.transaction` with a nonce. It then replaces no other call.
     pub(super) is_repetition: bool,
     pub(super) signed: Option<Bytes>,
+    /// Whether the node has refused every transmission of `signed`, so that none can still arrive.
+    pub(super) is_refused: bool,
     /// Present if `request` is a `data.transaction` with a nonce, changed or not.
     pub(super) previous_attempt: Option<Attempt>,
     has_own_nonce: bool,
@@ -30,6 +32,7 @@ pub(super) struct Call {
 #[derive(Clone, Debug)]
 pub(super) struct Attempt {
     digest: B256,
+    is_refused: bool,
     signed: Option<Bytes>,
 }
 
@@ -49,6 +52,7 @@ impl Call {
             request,
             is_repetition: false,
             signed: None,
+            is_refused: false,
             previous_attempt: None,
             has_own_nonce,
         };
@@ -56,9 +60,13 @@ impl Call {
         let decode_field = || {
             let bytes = const_hex::decode(field.as_str()?).ok()?;
             let (id, rest) = bytes.split_first_chunk()?;
-            let (digest, signed) = rest.split_first_chunk()?;
+            let (digest, rest) = rest.split_first_chunk()?;
+            let (flag, signed) = rest.split_first()?;
             let signed = (!signed.is_empty()).then(|| Bytes::copy_from_slice(signed));
-            Some((CallId(*id), Attempt { digest: B256::new(*digest), signed }))
+            Some((
+                CallId(*id),
+                Attempt { digest: B256::new(*digest), is_refused: *flag == 1, signed },
+            ))
         };
         let (id, attempt) = decode_field().ok_or_else(|| {
             let message = format!("{REPETITION_FIELD} is not the value from data.transaction");
@@ -67,6 +75,7 @@ impl Call {
         // A caller that has changed the object, such as its fee, asks for another transaction.
         if call.compute_digest().is_ok_and(|actual| actual == attempt.digest) {
             (call.is_repetition, call.signed) = (true, attempt.signed.clone());
+            call.is_refused = attempt.is_refused;
         }
         if has_own_nonce {
             (call.id, call.previous_attempt) = (id, Some(attempt));
@@ -87,12 +96,13 @@ impl Call {
         let mut transaction = self.request.to_json();
         let attempt = match self.compute_digest() {
             Ok(digest) if self.is_repetition || self.signed.is_some() => {
-                Some(Attempt { digest, signed: self.signed.clone() })
+                Some(Attempt { digest, is_refused: self.is_refused, signed: self.signed.clone() })
             }
             _ => self.previous_attempt,
         };
-        if let Some(Attempt { digest, signed }) = attempt {
-            let bytes = [&self.id.0[..], &digest[..], &signed.unwrap_or_default()].concat();
+        if let Some(Attempt { digest, is_refused, signed }) = attempt {
+            let flag = [u8::from(is_refused)];
+            let bytes = [&self.id.0[..], &digest[..], &flag, &signed.unwrap_or_default()].concat();
             transaction[REPETITION_FIELD] = const_hex::encode_prefixed(bytes).into();
         }
         if let Some(signed) = &self.signed {
@@ -115,10 +125,26 @@ impl Call {
         B256::new(hash_value("keymend/1/gateway-effect", &(to, value.unwrap_or_default(), data)))
     }
 
+    /// Returns the maximum fee and the priority fee. A gas price is both.
+    fn get_fees(&self) -> [U256; 2] {
+        [self.request.max_fee_per_gas, self.request.max_priority_fee_per_gas]
+            .map(|fee| fee.or(self.request.gas_price).unwrap_or_default().0)
+    }
+
+    pub(super) fn has_higher_fee(&self, payment: &Payment) -> bool {
+        self.get_fees().into_iter().zip(payment.fees).any(|(own, other)| own > other)
+    }
+
     /// Returns `None` until the call is signed.
     pub(super) fn build_payment(&self) -> Result<Option<Payment>> {
         let (call_id, digest, effect_hash) =
             (self.id, self.compute_digest()?, self.compute_effect_hash());
-        Ok(self.signed.clone().map(|signed| Payment { call_id, digest, effect_hash, signed }))
+        Ok(self.signed.clone().map(|signed| Payment {
+            call_id,
+            digest,
+            effect_hash,
+            fees: self.get_fees(),
+            signed,
+        }))
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{B256, Bytes, keccak256};
+use alloy_primitives::{B256, Bytes, U256, keccak256};
 
 /// Past either bound, the lowest nonce is forgotten.
 const MAX_ENTRY_COUNT: usize = 10_000;
@@ -36,6 +36,8 @@ pub(super) struct Payment {
     pub(super) digest: B256,
     /// The hash of the recipient, the value and the data, which a replacement with a higher fee keeps.
     pub(super) effect_hash: B256,
+    /// The maximum fee and the priority fee, per gas.
+    pub(super) fees: [U256; 2],
     pub(super) signed: Bytes,
 }
 

@@ -27,6 +27,7 @@ pub(super) enum Outcome {
     },
     /// A transaction has the nonce, and the node does not report it as this one.
     NonceUsed(RpcError),
+    /// The node has refused every transmission of this transaction.
     Refused(RpcError),
     Unknown(String),
 }
@@ -62,7 +63,7 @@ impl EthereumNode {
 
     /// Sends `payment`. After any error, it asks whether the node has the transaction nonetheless.
     ///
-    /// Without `is_new`, an earlier transmission can still arrive, which a rate limit does not rule out.
+    /// Without `is_new`, an earlier transmission can still arrive, which no refusal rules out.
     pub(super) async fn send_payment(&self, payment: &Payment, is_new: bool) -> Outcome {
         let error = match self.call_method("eth_sendRawTransaction", json!([payment.signed])).await
         {
@@ -71,14 +72,14 @@ impl EthereumNode {
             Err(error) => error,
         };
         let may_have_transaction = (error.is_inconclusive() && !error.is_http_refusal())
-            || (error.is_rate_limit() && !is_new)
             || (error.mentions_any(&KNOWN_PHRASES) && !error.mentions_any(&["unknown"]));
         match self.has_transaction(payment.compute_hash()).await {
             Ok(true) => Outcome::Accepted { is_new: false },
             Err(error) => Outcome::Unknown(error.get_message().into()),
             Ok(false) if may_have_transaction => Outcome::Unknown(error.get_message().into()),
             Ok(false) if error.mentions_any(&USED_NONCE_PHRASES) => Outcome::NonceUsed(error),
-            Ok(false) => Outcome::Refused(error),
+            Ok(false) if is_new => Outcome::Refused(error),
+            Ok(false) => Outcome::Unknown(error.get_message().into()),
         }
     }
 

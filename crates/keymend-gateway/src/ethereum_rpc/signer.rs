@@ -46,7 +46,7 @@ pub(super) struct Signer {
 /// What a call may do with its nonce.
 enum Claim {
     NeedsSignature,
-    /// The history has the payment. `is_new` is false if it may have been sent before.
+    /// The history has the payment. `is_new` is false if an earlier transmission can still arrive.
     Send {
         payment: Payment,
         is_new: bool,
@@ -108,9 +108,12 @@ impl Signer {
                     Outcome::Unknown("the gateway stops, and the Ethereum node has not answered".into())
                 }
             };
-            self.record_outcome(nonce, &payment, is_new, outcome)
+            let is_refused = matches!(outcome, Outcome::Refused(_));
+            (is_refused, self.record_outcome(nonce, &payment, is_new, outcome))
         });
-        transmission.await.expect("it neither panics nor is aborted")
+        let (is_refused, result) = transmission.await.expect("it neither panics nor is aborted");
+        call.is_refused = is_refused;
+        result
     }
 
     async fn prepare_call(
@@ -207,23 +210,16 @@ impl Signer {
                 let outcome = node.send_payment(&payment, false).await;
                 may_be_dropped &= matches!(outcome, Outcome::Accepted { is_new: true });
                 let (mut history, hash) = (self.history.lock(), payment.compute_hash());
-                match (outcome, status) {
-                    (Outcome::Accepted { .. }, _) => {
+                match outcome {
+                    Outcome::Accepted { .. } => {
                         history.raise_status(nonce, &payment, Status::Accepted);
                     }
-                    (Outcome::Refused(_), Status::Unknown) => {
-                        history.release_nonce(nonce, &payment);
-                        continue;
-                    }
-                    (Outcome::Refused(error), _) => {
-                        history.mark_blocking(nonce, &payment);
-                        return Err(RpcError::nonce_blocked(nonce, hash, error.get_message()));
-                    }
-                    (Outcome::Unknown(problem), _) => {
+                    Outcome::Refused(_) => unreachable!("only a new transaction is refused"),
+                    Outcome::Unknown(problem) => {
                         history.mark_blocking(nonce, &payment);
                         return Err(RpcError::nonce_blocked(nonce, hash, &problem));
                     }
-                    (Outcome::NonceUsed(_), _) => history.raise_status(nonce, &payment, status),
+                    Outcome::NonceUsed(_) => history.raise_status(nonce, &payment, status),
                 }
             }
             nonce += 1;
@@ -240,9 +236,14 @@ impl Signer {
         let get_owner = || Some(self.history.lock().get_entry(nonce)?.payment.clone());
         let previous_hash = call.previous_attempt.as_ref().and_then(Attempt::compute_hash);
         if let Some(owner) = get_owner().filter(|owner| owner.call_id == call.id) {
-            // The chain can have mined the previous attempt instead of its replacement.
-            return match previous_hash.filter(|hash| *hash != owner.compute_hash()) {
-                Some(hash) if call.is_repetition && node.is_mined(hash).await? => Ok(Some(hash)),
+            // The chain can have mined either of a transaction and its replacement.
+            let owner_hash = owner.compute_hash();
+            let has_same_effect = owner.effect_hash == call.compute_effect_hash();
+            return match previous_hash.filter(|hash| call.is_repetition && *hash != owner_hash) {
+                Some(hash) if node.is_mined(hash).await? => Ok(Some(hash)),
+                Some(_) if has_same_effect && node.is_mined(owner_hash).await? => {
+                    Ok(Some(owner_hash))
+                }
                 _ => Ok(None),
             };
         }
@@ -285,7 +286,9 @@ impl Signer {
                     false => RpcError::nonce_taken(nonce, hash),
                 });
             }
-            let is_same_call = payment.digest == digest || (call.is_repetition && has_same_effect);
+            // A fee increase has the ID of the payment that it replaces, which does not answer it.
+            let is_same_call = payment.digest == digest
+                || (call.is_repetition && has_same_effect && !call.has_higher_fee(&payment));
             match (is_same_call, status) {
                 (true, Status::Unknown) => return Ok(Claim::Send { payment, is_new: false }),
                 // This can be a second withdrawal with equal fields.
@@ -298,20 +301,19 @@ impl Signer {
                     history.acknowledge_payment(nonce, &payment);
                     return Ok(Claim::Accepted(hash));
                 }
-                (false, _) if call.is_repetition => return Err(RpcError::nonce_taken(nonce, hash)),
                 // The caller raises the fee, so a repetition of the first call is paid by this one.
                 (false, _) if has_same_effect => {
                     new_payment =
                         new_payment.map(|new| Payment { call_id: payment.call_id, ..new });
                 }
                 // The caller cancels the payment.
-                (false, _) if call.request.to == Some(self.address) => {}
+                (false, _) if !call.is_repetition && call.request.to == Some(self.address) => {}
                 (false, _) => return Err(RpcError::nonce_taken(nonce, hash)),
             }
         }
         let Some(payment) = new_payment else { return Ok(Claim::NeedsSignature) };
         history.insert_payment(nonce, payment.clone());
-        Ok(Claim::Send { payment, is_new })
+        Ok(Claim::Send { payment, is_new: is_new || call.is_refused })
     }
 
     fn record_outcome(
