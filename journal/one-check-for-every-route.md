@@ -21,15 +21,18 @@ The changes of one delivery are checked in turn, restrictions first, each agains
 A failing change is withheld with its entry and that entry's descendants. A file keeps the certificate of an entry with a child only if it changes the voters, so the
 ancestors back to the last such entry cannot be delivered either. The other changes of all these entries count as uncommitted. Three rules limit that loss:
 
-- Voters cannot commit an expired policy again, and only retired operators could commit a rotation again. If a lost replacement holds back either, it may fence its running incarnation.
-  The quorum has fenced that incarnation before, and the check of each key's 3 shares still applies.
+- Voters cannot commit an expired change again, and only retired operators could commit a rotation again. So `--discard-withheld` refuses while a committed rotation,
+  policy or cancellation is held back only by another entry. The file keeps the certificates, and the command names the cause.
 - A restriction needs no commit. It still spreads, unless its approvers come from a rotation that stays withheld.
-- No change that needs a commit is delivered while a policy that precedes it in the file's log is withheld. Each is named.
+- No change that needs a commit is delivered while a policy that precedes it is withheld. Each is named. Submission times order what the file's log does not.
+  A cancellation is exempt, although it can enable a key whose own policy is withheld: an erasure is worse.
 
 **Why no key is lost.** A node gets a change from a command only after this check has passed against a status query of the nodes' own state. So a fencing leaves 3 shares of each key and hits no running
-node, unless its approvers accepted that or the first rule above applies. A destruction passes only if the command was asked for it: `key destroy` of those keys, or `cluster sync`
+node, unless its approvers accepted that. An acceptance in a certified entry never covers a running node, since it can predate a restore. A destruction passes only if the command was asked for it: `key destroy` of those keys, or `cluster sync`
 without `--discard-withheld` for one in its file. If the file's merged state does not have all its keys as destroyed, it passes only within certified entries that also have the cancellation.
-It never gets a new entry then, so neither a withheld cancellation nor a split into several entries can separate the two.
+It never gets a new entry then, so no command delivers the destruction from this file without the cancellation.
+That does not suffice, since the nodes or a second file can have the destruction. So the cancellation must reach the nodes by itself. No withheld policy holds it back, and an enabling from a
+cluster file may skip the sequence numbers of a schedule or destruction that the nodes lack, unless they have the key as disabled. It then outranks both. Proposals, submissions and locks skip no number.
 A restriction is in the state against which a lock is checked, so it outdates the lock's changes of its subject.
 
 **Why the log does not fork.** A withheld entry stays in one file. The voters keep their lock on it, so no sibling is committed unless the quorum signs `OverrideLock`. After that, commands withhold the entry for good.
@@ -55,16 +58,20 @@ Consecutive queries are compared, so the condition covers any age. A loss that i
 | Count a lock as unhealthy | Every commit has one for a round trip, and one corrupt node could report one for ever |
 | Withhold all entries of a file if one fails | After a restore of all disks, one replacement would hold back the whole history |
 | Deliver an expired policy without a commit | Nodes take it only with its certificate, from a peer or from their own file |
+| Let a lost replacement fence a running node if a policy or rotation needs it | Tried and undone. An old `AcceptKeyRisk` satisfied the check of 3 shares, so any command could fence 3 running holders |
 | Expire certified changes | A restored cluster could not get back anything older than 7 days |
 
 ## Costs
 
 - A failing lock blocks ordinary changes until the quorum overrides it, also after its mere expiry. It delays a restriction's exit and a replacement by 0.5 s, the wait for a command that may still be running.
-- After a restore, a lost replacement is withheld while the restored old incarnation runs, unless a policy or rotation needs it. The operator stops that node, or starts the nodes with the file.
+- After a restore, a lost replacement is withheld while the restored old incarnation runs. The operator stops that node, or starts the nodes with the file.
 - A command whose file has nothing that the nodes lack does no further work.
 
 ## What stays open
 
-If a lost entry is withheld for another reason, such as a key's third share, a later rotation needs a retired operator's key and must be unexpired, and so must a policy without a certificate. The nodes must then be started with the file.
+While a lost entry is withheld, a later rotation needs a retired operator's key and must be unexpired, and so must a policy without a certificate. The new operators' revocations wait with that rotation.
+The operator must remove the cause or start the nodes with the file. Lost entries that are delivered after a new commit fork the log.
+
+A lost cancellation is withheld if it has expired, or if another key of the same change was disabled since. The command says so, and `key enable` must be repeated.
 
 A node or an SDK that is given a file takes all that it has. A file whose incarnations match no running node reaches none, so its restrictions must be repeated by hand.

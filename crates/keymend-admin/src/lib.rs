@@ -71,9 +71,7 @@ pub use self::job::{Observer, Outcome, Progress};
 pub use self::operator_key::OperatorKey;
 pub use self::refusal::{FencingRisk, MissingKnowledge, Refusal, UPDATE_HINT};
 pub use self::report::{ChangeReport, get_new_operators};
-pub use self::session::{
-    Delivery, Session, SessionOptions, copy_genesis, describe_locked_entries, is_cancellation,
-};
+pub use self::session::{Delivery, Session, SessionOptions, copy_genesis, describe_locked_entries};
 pub use self::snapshot::ClusterSnapshot;
 
 /// The namespace of a key for which none is given.

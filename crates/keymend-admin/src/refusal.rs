@@ -93,9 +93,18 @@ pub enum Refusal {
     #[error(
         "the cluster file has changes that no reachable node has, and that were not delivered. \
          {reasons}. If they were abandoned, run `keymend cluster sync --discard-withheld`. If the \
-         nodes lost them in a restore, start the nodes with this file"
+         nodes lost them in a restore, remove each cause and repeat `keymend cluster sync`, or start \
+         the nodes with this file, which fences every incarnation that it replaces"
     )]
     WithheldChanges { reasons: String },
+    #[error(
+        "nothing was discarded: the nodes lack the committed change {change}, which needs the \
+         certificates of the withheld entries. {reasons}. Remove each cause and run `keymend \
+         cluster sync`, or start the nodes with this file. Either completes its destructions and \
+         fences every incarnation that it replaces. To abandon that change, continue with a \
+         cluster file from before these entries"
+    )]
+    RequiredCertificate { change: ChangeDigest, reasons: String },
 
     // The log.
     #[error(

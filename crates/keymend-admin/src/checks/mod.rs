@@ -56,9 +56,8 @@ pub(crate) enum Route {
     /// An interrupted command has left it in an entry that voters have locked.
     Lock,
     /// The cluster file has its certified entry, which the nodes have lost, as in a restore. It was
-    /// checked against their state unless that `has_diverged` since. With `may_fence_running`, it
-    /// may replace an incarnation that answers.
-    LostEntry { has_diverged: bool, may_fence_running: bool },
+    /// checked against their state unless that `has_diverged` since.
+    LostEntry { has_diverged: bool },
 }
 
 /// What takes effect before a change, in the same delivery.
@@ -114,7 +113,7 @@ pub(crate) fn plan_routed_change(
     let submitted_at_ms = signed.submission.map(|submission| submission.submitted_at_ms);
     let now_ms = submitted_at_ms.filter(|_| is_lost).unwrap_or(now_ms);
     match (route, &change) {
-        (Route::LostEntry { has_diverged: false, .. }, _) => {}
+        (Route::LostEntry { has_diverged: false }, _) => {}
         // T6: the operators have accepted its omissions with `--allow-omissions`.
         (Route::ClusterFile, Change::Rotation { .. }) => {}
         (Route::Lock | Route::LostEntry { .. }, Change::Rotation { .. }) => {
@@ -122,7 +121,10 @@ pub(crate) fn plan_routed_change(
         }
         (Route::Submission, _) => check_records(snapshot, state, &change, overrides, now_ms)?,
         _ => {
-            let others = schedule::exclude_late_cancellations(&change, state);
+            let mut others = schedule::exclude_late_cancellations(&change, state);
+            if route == Route::ClusterFile {
+                others = schedule::exclude_early_cancellations(others, state);
+            }
             check_records(snapshot, state, &others, overrides, now_ms)?
         }
     }

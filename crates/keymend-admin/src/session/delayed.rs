@@ -112,8 +112,7 @@ impl Session {
         if list_schedules(change).next().is_some() {
             snapshot.node_time_ms = self.fetch_node_time_ms().await;
         }
-        let fence_running = self.may_fence_running(change, intent)
-            || matches!(route, Route::LostEntry { may_fence_running: true, .. });
+        let fence_running = self.may_fence_running(change, intent);
         let overrides = Overrides { fence_running, skip_host_check: true, ..Overrides::default() };
         let plan_change = |snapshot: &_| {
             plan_routed_change(snapshot, predecessors, signed, route, overrides, get_unix_time_ms())

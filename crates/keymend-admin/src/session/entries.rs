@@ -9,6 +9,7 @@ use super::Session;
 use super::delayed::{Intent, list_destroyed_keys};
 use super::withheld::is_replacement;
 use crate::Refusal;
+use crate::checks::fencing::list_fenced_nodes;
 use crate::checks::{Predecessors, Route};
 use crate::text::format_error;
 
@@ -42,52 +43,39 @@ impl Session {
         missing.filter_map(describe_cancellation).collect()
     }
 
+    /// T8: returns the certified replacements that accept any loss, and whose old incarnation answers.
+    /// That acceptance predates a restore, so it is no consent to fence the restored node.
+    fn list_running_fencings(&self, nodes: &Self) -> BTreeMap<ChangeDigest, String> {
+        let state = nodes.get_state();
+        let describe_fencing = |(digest, signed): (&ChangeDigest, &SignedChange)| {
+            if state.get_changes().contains_key(digest) || !self.initial_state.is_committed(digest)
+            {
+                return None;
+            }
+            let (change, statuses) =
+                (signed.parse_body().ok()?, &nodes.get_cluster_status()?.statuses);
+            let node_id =
+                list_fenced_nodes(change.get_records(), &state).into_iter().find(|node_id| {
+                    statuses.contains_key(node_id)
+                        && change.get_records().contains(&Record::AcceptKeyLoss(*node_id))
+                })?;
+            Some((*digest, Refusal::RunningNode { node_id }.to_string()))
+        };
+        self.initial_state.get_changes().iter().filter_map(describe_fencing).collect()
+    }
+
     /// Selects the certified entries that `nodes` lack and that can be delivered.
     ///
-    /// Voters cannot commit an expired policy or a retired operator's rotation again. So a lost
-    /// replacement may fence a running node, but no key's third share, if that delivers more of those.
+    /// P10: a cancelled destruction passes only if the deliverable entries also have its cancellation.
     pub(super) async fn select_file_entries(
         &self,
         nodes: &Self,
         intent: Intent<'_>,
     ) -> CheckedEntries {
-        let count_missing = |checked: &CheckedEntries| {
-            let is_missing = |(digest, signed): &(&ChangeDigest, &SignedChange)| {
-                !checked.predecessors.state.get_changes().contains_key(digest)
-                    && self.initial_state.is_committed(digest)
-                    && signed.parse_body().is_ok_and(|change| {
-                        matches!(change, Change::Rotation { .. }) || has_policy(&change)
-                    })
-            };
-            self.initial_state.get_changes().iter().filter(is_missing).count()
-        };
-        let strict = self.check_entries_and_cancellations(nodes, intent, false).await;
-        if count_missing(&strict) == 0 {
-            return strict;
-        }
-        let fencing = self.check_entries_and_cancellations(nodes, intent, true).await;
-        if count_missing(&fencing) >= count_missing(&strict) {
-            return strict;
-        }
-        self.report_warning(
-            "the nodes have lost a policy or rotation that is certified together with a \
-             replacement; its delivery fences the replaced incarnation, which runs again",
-        );
-        fencing
-    }
-
-    /// P10: a cancelled destruction passes only if the deliverable entries also have its cancellation.
-    async fn check_entries_and_cancellations(
-        &self,
-        nodes: &Self,
-        intent: Intent<'_>,
-        may_fence_running: bool,
-    ) -> CheckedEntries {
-        let mut withheld = BTreeMap::new();
+        let mut withheld = self.list_running_fencings(nodes);
         let cancelled = self.list_cancelled_destructions(&nodes.get_state());
         loop {
-            let checked =
-                self.check_file_entries(nodes, intent, may_fence_running, withheld.clone()).await;
+            let checked = self.check_file_entries(nodes, intent, withheld.clone()).await;
             let state = &checked.predecessors.state;
             let is_cancellation_missing = |digest: &&ChangeDigest| {
                 let change = state.get_changes().get(*digest).map(SignedChange::parse_body);
@@ -107,7 +95,6 @@ impl Session {
         &self,
         nodes: &Self,
         intent: Intent<'_>,
-        may_fence_running: bool,
         mut withheld: BTreeMap<ChangeDigest, String>,
     ) -> CheckedEntries {
         let (state, node_state) = (&self.initial_state, nodes.get_state());
@@ -153,7 +140,7 @@ impl Session {
                     && (!change.is_pending_kind() || is_replacement(change));
                 match is_locked && can_expire {
                     true => Route::ClusterFile,
-                    false => Route::LostEntry { has_diverged, may_fence_running },
+                    false => Route::LostEntry { has_diverged },
                 }
             };
             let mut extended = predecessors.clone();

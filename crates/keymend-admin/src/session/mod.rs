@@ -31,8 +31,8 @@ use parking_lot::Mutex;
 
 pub use self::delivery::Delivery;
 pub use self::sync::describe_locked_entries;
+pub use self::withheld::copy_genesis;
 pub(crate) use self::withheld::exclude_changes;
-pub use self::withheld::{copy_genesis, is_cancellation};
 use crate::cluster_status::ClusterStatus;
 use crate::risk::ShareRisk;
 use crate::text::format_error;

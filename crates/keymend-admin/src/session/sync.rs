@@ -98,7 +98,7 @@ impl Session {
 
     /// Deletes the changes from the cluster file that no reachable node has, and that fail their
     /// checks, that destroy keys or that a rotation has omitted.
-    /// Returns the reasons, unless there are none.
+    /// Returns the reasons, unless there are none. Fails if another change needs their certificates.
     ///
     /// This session must not be used afterwards, since it would add them again.
     pub async fn discard_withheld_changes(self) -> Result<Option<String>> {
@@ -107,6 +107,7 @@ impl Session {
         let Some(path) = self.options.cluster_file.as_ref().filter(|_| !is_clean) else {
             return Ok(None);
         };
+        file_changes.require_discardable()?;
         // A node whose changes are unknown may have them.
         self.check_downloads()?;
         // The client must not add the changes again afterwards.

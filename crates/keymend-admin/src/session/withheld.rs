@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_client::Client;
-use keymend_types::ChangeDigest;
 use keymend_types::cluster::{Change, ClusterState, KeyStatus, Record, SignedChange};
+use keymend_types::{ChangeDigest, KeyId};
 
-use super::delayed::Intent;
+use super::delayed::{Intent, list_destroyed_keys};
 use super::entries::{CheckedEntries, has_policy};
 use super::{Session, SessionOptions};
 use crate::checks::Route;
+use crate::checks::preconditions::check_against_state;
 use crate::cluster_status::ClusterStatus;
 use crate::text::format_error;
 use crate::{Refusal, Result, get_unix_time_ms};
@@ -22,6 +23,8 @@ pub(super) struct FileChanges {
     pub(super) withheld: BTreeMap<ChangeDigest, String>,
     /// The entries that are not delivered, also those whose certificate only a descendant has.
     dropped_entries: BTreeSet<ChangeDigest>,
+    /// A committed change that only a certificate of `dropped_entries` can deliver.
+    dependent_change: Option<ChangeDigest>,
     /// The other changes, if they need a new entry.
     pub(super) undelivered: Vec<SignedChange>,
     /// A session with what the nodes have, and with the deliverable entries and restrictions. It is
@@ -36,6 +39,12 @@ impl FileChanges {
             return Ok(());
         }
         Err(Refusal::WithheldChanges { reasons: self.describe_reasons() }.into())
+    }
+
+    /// Fails if the deletion of the withheld changes would lose another, committed one.
+    pub(super) fn require_discardable(&self) -> Result<()> {
+        let Some(change) = self.dependent_change else { return Ok(()) };
+        Err(Refusal::RequiredCertificate { change, reasons: self.describe_reasons() }.into())
     }
 
     /// Names each withheld change with its reason.
@@ -64,15 +73,20 @@ pub fn copy_genesis(state: &ClusterState) -> ClusterState {
 }
 
 /// Returns whether `change` only enables or disables keys, and so cancels a destruction of `state`.
-pub fn is_cancellation(change: &Change, state: &ClusterState) -> bool {
+fn is_cancellation(change: &Change, state: &ClusterState) -> bool {
+    list_cancellation_keys(change)
+        .iter()
+        .any(|key_id| state.get_key_status(key_id) > KeyStatus::Disabled)
+}
+
+/// Returns the keys that `change` enables or disables, or none if it does anything else.
+fn list_cancellation_keys(change: &Change) -> Vec<KeyId> {
     let key_ids = change.get_records().iter().filter_map(|record| match record {
         Record::OverrideLock(_) => None,
         Record::KeyStatus(key) if key.status <= KeyStatus::Disabled => Some(Some(key.key_id)),
         _ => Some(None),
     });
-    key_ids.collect::<Option<Vec<_>>>().is_some_and(|key_ids| {
-        key_ids.iter().any(|key_id| state.get_key_status(key_id) > KeyStatus::Disabled)
-    })
+    key_ids.collect::<Option<_>>().unwrap_or_default()
 }
 
 /// Returns whether `change` replaces or moves nodes, and so needs no commit (T12).
@@ -90,7 +104,11 @@ impl Session {
         let entries = self.initial_state.list_log_changes().filter(|signed| signed.is_entry());
         let mut dropped_entries: BTreeSet<_> = entries.map(SignedChange::compute_digest).collect();
         dropped_entries.retain(|digest| predecessors.state.get_log_entry(digest).is_none());
-        for (digest, reason) in self.list_cancelled_destructions(&predecessors.state) {
+        let certified_state = predecessors.state.clone();
+        let mut cancelled_keys = BTreeSet::new();
+        for (digest, reason) in self.list_cancelled_destructions(&certified_state) {
+            let change = self.initial_state.get_changes()[&digest].parse_body();
+            cancelled_keys.extend(change.iter().flat_map(list_destroyed_keys));
             withheld.entry(digest).or_insert(reason);
         }
         // The changes of the remaining entries count as uncommitted, so their restrictions still spread.
@@ -106,7 +124,35 @@ impl Session {
             .check_delayed_changes(&mut predecessors, &undelivered, |_| Route::ClusterFile, intent)
             .await;
         withheld.extend(errors.iter().map(|(digest, error)| (*digest, format_error(error))));
-        self.withhold_policy_successors(&undelivered, &mut withheld);
+        // P10: the nodes have such a destruction, or an outdated file can deliver it.
+        let cancels_destruction = |change: &Change| {
+            is_cancellation(change, &certified_state)
+                || list_cancellation_keys(change)
+                    .iter()
+                    .any(|key_id| cancelled_keys.contains(key_id))
+        };
+        self.withhold_policy_successors(&undelivered, cancels_destruction, &mut withheld);
+        // Only retired operators could commit a rotation again, and nobody an expired change.
+        let needs_certificate = |signed: &&SignedChange| {
+            let (digest, Ok(change)) = (signed.compute_digest(), signed.parse_body()) else {
+                return false;
+            };
+            let is_current =
+                || check_against_state(&change, &certified_state, get_unix_time_ms()).is_ok();
+            self.initial_state.is_committed(&digest)
+                && (matches!(change, Change::Rotation { .. })
+                    || (withheld.contains_key(&digest)
+                        && (is_cancellation(&change, &certified_state)
+                            || (has_policy(&change) && is_current()))))
+        };
+        let dependent_change =
+            undelivered.iter().find(needs_certificate).map(SignedChange::compute_digest);
+        for (digest, reason) in &mut withheld {
+            let change = self.initial_state.get_changes().get(digest).map(SignedChange::parse_body);
+            if change.iter().flatten().any(|change| is_cancellation(change, &certified_state)) {
+                reason.push_str("; it cancels a destruction, so repeat `keymend key enable` now, or the key can be ERASED");
+            }
+        }
         undelivered.retain(|signed| !withheld.contains_key(&signed.compute_digest()));
         // T13: a change that follows a restriction of its subject ends it.
         let is_restriction =
@@ -116,32 +162,55 @@ impl Session {
         });
         items.extend(undelivered.iter().take_while(|signed| is_restriction(signed)).cloned());
         nodes.client.merge_changes(&items);
-        FileChanges { withheld, dropped_entries, undelivered, node_session: Some(nodes) }
+        FileChanges {
+            withheld,
+            dropped_entries,
+            dependent_change,
+            undelivered,
+            node_session: Some(nodes),
+        }
     }
 
-    /// Withholds each of `undelivered` that needs a commit, and that the file's log does not list
-    /// before every `withheld` policy. A grant would otherwise take effect without that policy.
+    /// Withholds each of `undelivered` that needs a commit and does not precede every `withheld` policy,
+    /// unless it `cancels_destruction`. A grant would otherwise take effect without that policy.
     fn withhold_policy_successors(
         &self,
         undelivered: &[SignedChange],
+        cancels_destruction: impl Fn(&Change) -> bool,
         withheld: &mut BTreeMap<ChangeDigest, String>,
     ) {
         let state = &self.initial_state;
+        let mut policies =
+            Vec::from_iter(withheld.keys().filter_map(|digest| state.get_changes().get(digest)));
+        policies.retain(|signed| signed.parse_body().is_ok_and(|change| has_policy(&change)));
+        if policies.is_empty() {
+            return;
+        }
+        let mut entry_indexes = BTreeMap::new();
         let entries = state.list_log_changes().filter_map(|signed| signed.parse_entry().ok());
-        let listed: Vec<_> = entries.flat_map(|entry| entry.changes).collect();
-        let is_withheld_policy = |digest: &ChangeDigest| {
-            let signed = state.get_changes().get(digest).filter(|_| withheld.contains_key(digest));
-            signed.is_some_and(|signed| signed.parse_body().is_ok_and(|body| has_policy(&body)))
+        for (index, entry) in entries.enumerate() {
+            for digest in entry.changes {
+                entry_indexes.entry(digest).or_insert(index);
+            }
+        }
+        // The submission times order what the file's log does not.
+        let precedes_policy = |signed: &SignedChange, policy: &SignedChange| match [signed, policy]
+            .map(|signed| entry_indexes.get(&signed.compute_digest()))
+        {
+            [Some(index), Some(policy_index)] if index != policy_index => index < policy_index,
+            [None, Some(_)] => false,
+            _ => (signed.submission.zip(policy.submission))
+                .is_some_and(|(own, other)| own.submitted_at_ms < other.submitted_at_ms),
         };
-        let Some(index) = listed.iter().position(is_withheld_policy) else { return };
-        let earlier = BTreeSet::from_iter(&listed[..index]);
-        let reason = Refusal::WithheldPolicy { policy: listed[index] }.to_string();
         for signed in undelivered {
-            let digest = signed.compute_digest();
-            if !earlier.contains(&digest)
-                && !signed.parse_body().is_ok_and(|change| change.is_pending_kind())
+            if !signed
+                .parse_body()
+                .is_ok_and(|change| change.is_pending_kind() || cancels_destruction(&change))
+                && let Some(policy) =
+                    policies.iter().find(|policy| !precedes_policy(signed, policy))
             {
-                withheld.entry(digest).or_insert_with(|| reason.clone());
+                let refusal = Refusal::WithheldPolicy { policy: policy.compute_digest() };
+                withheld.entry(signed.compute_digest()).or_insert_with(|| refusal.to_string());
             }
         }
     }
@@ -176,7 +245,7 @@ impl Session {
     /// Returns the session in which to build and submit `change`. If that replaces a node or cancels
     /// a destruction, it lacks the withheld changes of the cluster file, which block neither.
     pub async fn bypass_withheld_changes(&self, change: &Change) -> Self {
-        if !is_replacement(change) && !is_cancellation(change, &self.get_state()) {
+        if !is_replacement(change) && !self.cancels_destruction(change) {
             return self.clone();
         }
         let file_changes = self.check_file_changes(Intent::Change(change)).await;
@@ -186,15 +255,25 @@ impl Session {
         self.exclude_withheld(&file_changes).await
     }
 
-    /// Returns a session without the changes that only the cluster file has, if there are any.
-    async fn open_node_session(&self) -> Option<Self> {
+    /// P10: returns whether `change` is a cancellation in the merged state or on the nodes, which can
+    /// lack an earlier cancellation of the cluster file.
+    pub fn cancels_destruction(&self, change: &Change) -> bool {
+        is_cancellation(change, &self.get_state())
+            || (!list_cancellation_keys(change).is_empty()
+                && self.build_node_state().is_some_and(|state| is_cancellation(change, &state)))
+    }
+
+    /// Returns the state without the changes that only the cluster file has, if there are any.
+    fn build_node_state(&self) -> Option<ClusterState> {
         let cluster_status = self.get_cluster_status()?;
         let undelivered = cluster_status.list_undelivered_changes(&self.initial_state);
-        if undelivered.is_empty() {
-            return None;
-        }
-        let state = cluster_status.build_node_state(&self.initial_state, &undelivered);
-        Some(self.open_other_session(state).await)
+        (!undelivered.is_empty())
+            .then(|| cluster_status.build_node_state(&self.initial_state, &undelivered))
+    }
+
+    /// Returns a session with the result of [`Self::build_node_state`].
+    async fn open_node_session(&self) -> Option<Self> {
+        Some(self.open_other_session(self.build_node_state()?).await)
     }
 
     /// Queries the nodes with `state`, for a session that leaves the cluster file alone.

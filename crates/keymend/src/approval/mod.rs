@@ -12,7 +12,7 @@ use anyhow::Result;
 use clap::Args;
 use keymend_admin::{
     ChangeReport, Error, Overrides, Refusal, Session, SubmitError, check_approval,
-    compute_schedule_times, get_unix_time_ms, is_cancellation,
+    compute_schedule_times, get_unix_time_ms,
 };
 use keymend_api::WriteMode;
 use keymend_protocol::cluster::{
@@ -188,7 +188,7 @@ impl ApprovalArguments {
         session: &Session,
         change: Change,
     ) -> Result<()> {
-        match is_cancellation(&change, &session.get_state()) {
+        match session.cancels_destruction(&change) {
             true => self.apply_cancellation(context, session, &change).await,
             false => self.approve_change(context, session, change).await,
         }

@@ -255,3 +255,27 @@ async fn retry_of_a_commit_keeps_the_inspection() {
     let report = session.submit_change(signed, &workspace.load_operator_keys()).await.unwrap();
     assert!(report.delivery.unwrap().is_committed && inspection_count.load(Ordering::Relaxed) > 0);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The paused `key destroy` has its certificate, and delivers the entry after the cancellation.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a cancellation forks the log of a paused destruction")]
+    async fn cancellation_during_a_paused_destruction_keeps_one_log() {
+        let workspace = Workspace::new();
+        let _cluster = workspace.start_cluster(5).await;
+        let (key_id, destruction) = schedule_new_key(&workspace);
+        let signed = sign_records(&workspace, vec![destruction], u64::MAX);
+        let items = certify_change(&workspace, signed).await;
+        workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
+        let mut state = workspace.load_state();
+        assert_eq!(state.merge_changes(&items).refused, []);
+        assert_eq!(state.get_key_status(&key_id), KeyStatus::Enabled);
+        assert_eq!(
+            state.get_log_heads().len(),
+            1,
+            "known issue: a cancellation forks the log of a paused destruction"
+        );
+    }
+}

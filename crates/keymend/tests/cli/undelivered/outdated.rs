@@ -3,7 +3,10 @@
 use std::process::Command;
 use std::time::Duration;
 
+use keymend_admin::Session;
+use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
+use keymend_protocol::cluster::Record;
 use keymend_testbed::LocalCluster;
 use tokio::time::Instant;
 
@@ -135,15 +138,123 @@ async fn lost_grant_is_delivered_only_with_its_expired_policy() {
         restore_disks(&workspace, &cluster).await;
         tokio::time::sleep_until(expiry).await;
 
-        let sync = format!("{SYNC} --discard-withheld --cluster lost.json");
+        let sync = format!("{SYNC} --cluster lost.json");
+        workspace.expect_error(1, &format!("{sync} --discard-withheld"), "nothing was discarded");
         if is_replacement {
-            workspace.expect_error(4, &sync, "fences the replaced");
-        } else {
-            workspace.expect_error(0, &sync, "follows the policy");
+            workspace.expect_error(1, &sync, "follows the policy");
+            assert!(!workspace.run_command("client list").contains("wallet"));
+            assert_eq!(cluster.get_exit_status(NodeId(1)), None);
+            cluster.kill_node(NodeId(1)).await.unwrap();
         }
-        assert_eq!(workspace.run_command("client list").contains("wallet"), is_replacement);
-        assert_eq!(workspace.run_command("policy list").contains(&cosigner), is_replacement);
+        workspace.run_with_code(if is_replacement { 4 } else { 0 }, &sync);
+        assert!(workspace.run_command("client list").contains("wallet"));
+        assert!(workspace.run_command("policy list").contains(&cosigner));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn grant_that_follows_an_expired_offline_policy_is_withheld() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.run_command(SYNC);
+    let (cosigner, options) =
+        (workspace.run_command("client keygen cosigner.key"), format!("--offline {APPROVAL}"));
+    workspace.run_command(&format!("{} {options}", build_enrollment(&workspace, "vendor")));
+    workspace.run_command(&format!(
+        "policy set --namespace default --cosigner {cosigner} --expires-in 15s {options}"
+    ));
+    workspace.run_command(&format!("{} {options}", build_enrollment(&workspace, "wallet")));
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    workspace.expect_error(1, SYNC, "follows the policy");
+    let (list, _) = workspace.run_with_code(4, "client list");
+    assert!(list.contains("vendor") && !list.contains("wallet"), "{list}");
+}
+
+/// Returns a cluster, a key whose waiting period has ended, and another key.
+async fn start_scheduled_cluster(workspace: &Workspace) -> (LocalCluster, String, String) {
+    let cluster = workspace.start_cluster(5).await;
+    let [key_id, other_id] = [(); 2].map(|()| workspace.run_command("key create --scheme ed25519"));
+    workspace
+        .run_command(&format!("key schedule-destruction {key_id} --waiting-period 1ms {APPROVAL}"));
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    copy_disks(workspace, &cluster, "node", "backup").await;
+    (cluster, key_id, other_id)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withheld_policy_withholds_no_cancellation() {
+    let workspace = Workspace::new();
+    let (cluster, key_id, other_id) = start_scheduled_cluster(&workspace).await;
+    let set_policy = |name: &str| {
+        let cosigner = workspace.run_command(&format!("client keygen {name}.key"));
+        workspace
+            .run_command(&format!("policy set --key {other_id} --cosigner {cosigner} {APPROVAL}"));
+    };
+    set_policy("first");
+    workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
+    restore_disks(&workspace, &cluster).await;
+    set_policy("second");
+    workspace.expect_error(1, &format!("{SYNC} --cluster lost.json"), "were not delivered");
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+/// Returns a scheduled key, whose lost cancellation also names a key that was disabled since.
+async fn outdate_lost_cancellation(workspace: &Workspace) -> (LocalCluster, String) {
+    let (cluster, key_id, other_id) = start_scheduled_cluster(workspace).await;
+    workspace.run_command(&format!("key enable {key_id} {other_id} {APPROVAL}"));
+    restore_disks(workspace, &cluster).await;
+    workspace.run_command(&format!("key disable {other_id} {APPROVAL}"));
+    (cluster, key_id)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withheld_cancellation_is_repeated_with_its_file() {
+    let workspace = Workspace::new();
+    let (_cluster, key_id) = outdate_lost_cancellation(&workspace).await;
+    workspace.expect_error(
+        1,
+        &format!("{SYNC} --cluster lost.json"),
+        "repeat `keymend key enable`",
+    );
+    workspace.run_command(&format!("key enable {key_id} --cluster lost.json {APPROVAL}"));
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+/// T7: the stopped holder delays the erasure. Its replacement is withheld after the restore.
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_is_delivered_without_its_withheld_destruction() {
+    let workspace = Workspace::new();
+    let (cluster, key_id, _) = start_scheduled_cluster(&workspace).await;
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.run_with_code(4, &format!("key destroy {key_id} {APPROVAL}"));
+    workspace.write_file("destroyed.json", workspace.read_file("cluster.json"));
+    workspace.run_with_code(4, &format!("key enable {key_id} {APPROVAL}"));
+    workspace.run_command(&build_replacement(&workspace, 5));
+    restore_disks(&workspace, &cluster).await;
+    workspace.expect_error(1, &format!("{SYNC} --cluster lost.json"), "still answers");
+    workspace.expect_error(1, "cluster sync --cluster destroyed.json", "were not delivered");
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_acceptance_of_any_loss_fences_no_running_node() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_copied_cluster(&workspace).await;
+    let state = workspace.load_state();
+    let public_key = SigningKey::generate(&mut rand::rng()).get_public_key();
+    let approval = state.propose_incarnation(NodeId(1), public_key, 1);
+    let change = state.propose_records(vec![Record::AcceptKeyLoss(NodeId(1)), approval]);
+    let (mut signed, keys) =
+        (state.create_proposal(&change, u64::MAX), workspace.load_operator_keys());
+    keys.iter().for_each(|key| signed.add_approval(key));
+    let mut session =
+        Session::open_file(workspace.get_path("cluster.json"), Default::default()).await.unwrap();
+    (session.overrides.fence_running, session.overrides.skip_host_check) = (true, true);
+    session.submit_change(signed, &keys).await.unwrap();
+    drop(session);
+    restore_disks(&workspace, &cluster).await;
+    workspace.expect_error(1, "cluster sync --cluster lost.json", "still answers");
+    assert_eq!(cluster.get_exit_status(NodeId(1)), None);
 }
 
 /// The policy that was set after the restore outdates the lost one.
@@ -164,16 +275,27 @@ async fn grant_that_follows_a_withheld_policy_is_withheld() {
     assert!(!workspace.run_command("client list").contains("wallet"));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn lost_rotation_and_revocation_are_delivered_behind_a_replacement() {
-    let workspace = Workspace::new();
-    let (cluster, _) = start_copied_cluster(&workspace).await;
-    workspace.run_command(&build_replacement(&workspace, 1));
-    let rotation = format!("{} {APPROVAL} {NEW_APPROVAL}", build_rotation(&workspace));
+/// The nodes lose a replacement, a rotation, and the new operators' revocation of `vendor`.
+async fn lose_replacement_and_rotation(workspace: &Workspace) -> LocalCluster {
+    let (cluster, _) = start_copied_cluster(workspace).await;
+    workspace.run_command(&build_replacement(workspace, 1));
+    let rotation = format!("{} {APPROVAL} {NEW_APPROVAL}", build_rotation(workspace));
     workspace.run_with_code(4, &rotation);
     workspace.run_with_code(4, &format!("client revoke vendor {NEW_APPROVAL}"));
-    restore_disks(&workspace, &cluster).await;
-    workspace.expect_error(4, "cluster sync --cluster lost.json", "fences the replaced");
+    restore_disks(workspace, &cluster).await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_rotation_is_kept_and_delivered_once_the_replaced_node_stops() {
+    let workspace = Workspace::new();
+    let cluster = lose_replacement_and_rotation(&workspace).await;
+    let sync = "cluster sync --cluster lost.json";
+    workspace.expect_error(1, sync, "stop that node");
+    workspace.expect_error(1, &format!("{sync} --discard-withheld"), "nothing was discarded");
+    assert_eq!(cluster.get_exit_status(NodeId(1)), None);
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    workspace.run_with_code(4, sync);
     assert_eq!(read_client_status(&workspace, "vendor"), "revoked");
 }
 
@@ -310,6 +432,52 @@ async fn offline_cancellation_that_the_destruction_has_passed_is_delivered() {
 
 mod known_issues {
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a withheld entry holds back an expired policy")]
+    async fn lost_expired_policy_holds_before_a_withheld_replacement() {
+        let workspace = Workspace::new();
+        let (cluster, key_id) = start_copied_cluster(&workspace).await;
+        let cosigner = workspace.run_command("client keygen cosigner.key");
+        workspace.run_command(&format!(
+            "policy set --key {key_id} --cosigner {cosigner} --expires-in 20s {APPROVAL}"
+        ));
+        let expiry = Instant::now() + Duration::from_secs(20);
+        workspace.run_command(&build_replacement(&workspace, 1));
+        restore_disks(&workspace, &cluster).await;
+        tokio::time::sleep_until(expiry).await;
+        workspace.run_with_code(1, &format!("{SYNC} --cluster lost.json"));
+        assert!(
+            workspace.run_command("policy list").contains(&cosigner),
+            "known issue: a withheld entry holds back an expired policy"
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a withheld replacement holds back a lost revocation")]
+    async fn lost_revocation_holds_behind_a_withheld_replacement_and_a_rotation() {
+        let workspace = Workspace::new();
+        let _cluster = lose_replacement_and_rotation(&workspace).await;
+        workspace.run_with_code(1, "cluster sync --cluster lost.json");
+        assert_eq!(
+            read_client_status(&workspace, "vendor"),
+            "revoked",
+            "known issue: a withheld replacement holds back a lost revocation"
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: another key's record withholds a lost cancellation")]
+    async fn lost_cancellation_of_two_keys_holds_for_the_unchanged_one() {
+        let workspace = Workspace::new();
+        let (_cluster, key_id) = outdate_lost_cancellation(&workspace).await;
+        workspace.run_with_code(1, &format!("{SYNC} --cluster lost.json"));
+        let output = workspace.build_command(&format!("sign {key_id} --message 00")).output();
+        assert!(
+            output.unwrap().status.success(),
+            "known issue: another key's record withholds a lost cancellation"
+        );
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: entry 0 buries a revocation from a node's own file")]
