@@ -15,3 +15,17 @@
 | Ledger after 60,000 transfers, MB | 45 | 54 |
 
 Signing and the rebuild cost the same. Creations take 30% longer, probably because each now waits until its cell has synced the catalog row, and because key events start a sync of the audit log. The two were not timed separately.
+
+## Zone faults
+
+`scenarios/gray-failures/zone-faults-in-turn.toml` ran likewise against d4d128c2, which also has the earlier hedge and the second authorization of waiting outputs. Both builds were without LTO.
+The first run of a082da2f had 46 s of steal time. No request failed. Five of the six runs missed the scenario's 3 s for the zone's rebuild.
+
+| Measure | a082da2f | d4d128c2 |
+|---|---|---|
+| Late requests of 119,244 | 408; 0; 81 | 0; 0; 4 |
+| Slowest request, ms | 860; 217; 501 | 273; 233; 354 |
+| CPU per signature, µs | 4,487; 4,117; 4,162 | 4,163; 4,171; 4,268 |
+| Slowest rebuild of the zone, s | 5.4; 6.5; 5.9 | 6.2; 2.9; 6.5 |
+
+Not timed: moves, slow audit volumes, a million shares, and the ledger's generation counter.

@@ -103,6 +103,12 @@ impl Archive {
                 == (cluster_id, recovery_set_id),
             "{directory:?} belongs to another cluster or recovery set; export into a new directory"
         );
+        // From here on, only an incomplete copy lacks the index.
+        let has_file = |name| directory.join(name).exists();
+        let is_new = !has_file(CLUSTER_FILE_NAME) && !has_file(SEGMENT_DIRECTORY_NAME);
+        if !has_file(INDEX_FILE_NAME) && (is_new || archive.load_index().is_ok()) {
+            archive.save_index(&Index::new())?;
+        }
         create_directory(&directory.join(SEGMENT_DIRECTORY_NAME))?;
         archive.merge_state(state)?;
         Ok((archive, lock))
@@ -161,8 +167,7 @@ impl Archive {
         ensure!(
             self.directory.join(INDEX_FILE_NAME).exists()
                 || self.load_state()?.get_log_heads().is_empty(),
-            "{INDEX_FILE_NAME} is missing, so the archive can lack keys: the copy is incomplete, or the \
-             first export has not finished"
+            "{INDEX_FILE_NAME} is missing, so the archive can lack keys; the copy is incomplete"
         );
         self.read_optional_file(INDEX_FILE_NAME)
     }

@@ -202,9 +202,9 @@ impl Coverage {
         self.lost_segments.into_iter().chain(readable).collect()
     }
 
-    /// Returns whether the archive has keys, and nothing shows which ones it has lost.
+    /// Returns whether nothing shows which keys the archive has lost.
     pub fn lacks_index(&self) -> bool {
-        self.index_error.is_some() && !self.segments.is_empty()
+        self.index_error.is_some()
     }
 
     /// Returns each key whose certificate verifies, with its namespace.

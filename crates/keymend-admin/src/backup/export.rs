@@ -112,8 +112,8 @@ pub async fn export_archive(
         key_count: 0,
         missing_count: 0,
     };
-    for scope in &scopes {
-        export.export_scope(*scope, &coverage).await?;
+    for scope in scopes {
+        export.export_scope(scope, &coverage).await?;
     }
     let Export { mut index, failures, key_count, missing_count, progress, .. } = export;
     drop(progress);
@@ -127,8 +127,7 @@ pub async fn export_archive(
         }
     }
     // A new index would hide what the archive has lost, unless this run has added all of that again.
-    let is_in_scope = |(_, namespace)| is_unrestricted || scopes.contains(&Some(namespace));
-    if !coverage.lacks_index() || (failures.is_empty() && coverage.list_keys().all(is_in_scope)) {
+    if !coverage.lacks_index() || (is_unrestricted && failures.is_empty()) {
         index.extend(coverage.into_index());
         archive.save_index(&index)?;
     }

@@ -345,3 +345,26 @@ async fn archived_freeze_does_not_stand_for_a_later_restriction() {
         workspace.run_command(STATUS);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_an_incomplete_copy_lacks_the_index() {
+    const EXPORT: &str = "backup export --archive archive";
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1h"));
+    workspace.expect_error(3, EXPORT, "waiting period ends at");
+    workspace.run_command("backup verify --archive archive --recovery-key 1.key");
+    drop(cluster);
+
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.run_command(EXPORT);
+    let segment = fs::read_dir(workspace.get_path("archive/keys")).unwrap().next().unwrap();
+    fs::remove_file(segment.unwrap().path()).unwrap();
+    fs::remove_file(workspace.get_path("archive/index.json")).unwrap();
+    workspace.run_command(&format!("freeze key {key_id} --operator-key operator-1.key"));
+    workspace.expect_error(4, EXPORT, "1 keys are not archived");
+    workspace.expect_error(1, "backup verify --archive archive --recovery-key 1.key", "index.json");
+}

@@ -25,12 +25,12 @@
   when: keymend_activity.rc == 0 and keymend_report.rc == 0 and (keymend_report.stdout | from_json).is_ready
 
 - name: Check whether the node's last restart has finished
-  ansible.builtin.stat: { path: "{{ keymend_stop_marker }}" }
-  register: keymend_marker
+  ansible.builtin.stat: { path: "{{ keymend_restart_record }}" }
+  register: keymend_record
 
 - name: Select the node for a repair
   ansible.builtin.group_by: { key: keymend_repairs }
   when: >-
-    keymend_activity.rc != 0 or keymend_marker.stat.exists
+    keymend_activity.rc != 0 or keymend_record.stat.exists
     or (keymend_report.rc == 0 and not (keymend_report.stdout | from_json).is_ready)
   changed_when: false

@@ -29,7 +29,9 @@
           - "{{ keymend_command }}"
           - cluster
           - can-stop
-          - "{{ ansible_play_batch | map('extract', hostvars, 'keymend_node_id') | join(',') }}"
+          - >-
+            {{ ansible_play_batch | map('extract', hostvars) | rejectattr('keymend_comparison.rc', 'eq', 0)
+            | map(attribute='keymend_node_id') | join(',') }}
           - --cluster={{ keymend_cluster_file }}
           - --client-key={{ keymend_client_key }}
       delegate_to: localhost
@@ -47,9 +49,13 @@
       ansible.builtin.fail: { msg: "{{ keymend_verdict.stderr or keymend_verdict.msg }}" }
       when: keymend_verdict.rc != 0
 
+    - name: Record the restart until the cluster is healthy
+      ansible.builtin.file: { path: "{{ keymend_restart_record }}", state: touch, follow: false, mode: "0644" }
+
     - ansible.builtin.import_tasks: start.yml
 
 - ansible.builtin.import_tasks: wait.yml
 
-- name: Remove the marker of a finished restart
-  ansible.builtin.file: { path: "{{ keymend_stop_marker }}", state: absent }
+- name: Remove the marker and the record of a finished restart
+  ansible.builtin.file: { path: "{{ item }}", state: absent }
+  loop: ["{{ keymend_stop_marker }}", "{{ keymend_restart_record }}"]
