@@ -9,3 +9,6 @@
 **Why the fix stays.** Without it, keys were erased without any waiting period, and a salvage dropped keys whose destruction could still be cancelled.
 
 **Untried ideas.** A node with a certificate could still answer with its own vote. A salvage could honour the certificates of its sources, and name each destroyed key that it takes.
+
+**Expected-failure tests.** 1: `erasure::known_issues::erased_key_with_a_replaced_holder_permits_the_retirement`, whose first case is the control without a replacement.
+2: `key_status::known_issues::salvage_into_a_blank_replacement_omits_or_names_an_erased_key`, which replaces one node and checks only the salvage's output.

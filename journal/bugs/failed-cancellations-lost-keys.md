@@ -12,4 +12,5 @@
 A salvaged share of a destroyed key is like one on a restored disk: the running node erases it once the destruction is final.
 
 **Costs.** The erased keys of a mixed cancellation lose the status `destroyed`, as after any late cancellation. Omitting them would need new approvals for a signed proposal, while the other keys can be erased at any time.
-A node that lacks the certificate has a salvaged share of an erased key on its disk until all holders run.
+A node that lacks the certificate has a salvaged share of an erased key on its disk until the erasure is certified again or it receives the certificate.
+The first estimate, "until all holders run", was wrong: if all holders are blank replacements, they count a whole waiting period first. [The salvage does not name such a key](erased-key-delays-a-retirement.md), and `key enable` makes it sign again.

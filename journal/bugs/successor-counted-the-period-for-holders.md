@@ -19,6 +19,8 @@ Seven seconds later, `key destroy` had erased all 5 shares.
 - Erasures still end. A final destruction already needs an answer of every holder in each active layout that is not removed. Each of those votes after its count, with or without a share, or passes on its certificate, which a node takes after its own count.
 
 **Cost.** An erasure is up to one period later if any active layout has 3 holders that received the schedule late. A node that is restored to a version of other holders, and to a time before the schedule, keeps that share for one period.
+A model review showed that this list was incomplete. One late holder, such as a replacement, keeps its share for up to a period if the destruction precedes the key's move, and that [blocks `layout retire`](erased-key-delays-a-retirement.md).
+Added nodes also keep the shares of moves that meet the destruction, until their own count ends.
 
 **Limit.** A blank replacement still takes a certificate of the newest layout from a corrupt node. It then repairs no share until the cancellation.
 
