@@ -10,6 +10,9 @@ Before it opens the ledger for writing, the co-signer reads the generation witho
 **Correction.** That argument shows only that a ledger's own log passes. The guard needs the converse, which a model tester refuted twice: a log copied between two checkpoints had the generation of the later main file (199 ether under 100), and a rollback and upgrade restarted the generation at 0.
 Now each group that writes also raises the generation, at the cost of one more page in its commit, and an upgrade starts it at the time in microseconds. So within one history, a log that lacks a commit of the main file has a lower generation. Two copies that have both run are not ordered by it.
 
+**Second correction.** "The first commit after each checkpoint writes that row" was false for the commit that precedes the start's wait for readers, which wrote only the header. A model tester left the log of such a failed start beside a newer main file: both reads returned the main file's generation, and the log's checkpoint truncated the ledger.
+With format 2, that commit now raises the generation. A failed start counts as a run, so the logs of many failed starts can still overtake a copy that has committed little. Test: `log_of_a_failed_start_is_refused_beside_a_newer_file`.
+
 **Open.** `sqlite3` merges a stale log without a check, and the result looks like an older ledger. The refusal and the reference warn of that. A main file of format 1 is not checked.
 
 **Limit.** A log of format 1 has no generation. It is refused because its schema or its smaller file size makes that row unreadable. By reading, one with neither would pass, which needs an upgrade that fits into free pages.

@@ -16,9 +16,9 @@ from local_cluster import BINARY, TIMEOUT_S
 from processes import start_program
 
 Json = dict[str, Any]
-# Takes the function that forwards the call, and returns the answer or an HTTP status.
+# Takes the function that forwards the call, and returns the answer, an HTTP status or both.
 # None closes the connection.
-Fault = Callable[[Callable[[], Json]], Json | int | None]
+Fault = Callable[[Callable[[], Json]], Json | int | tuple[int, Json] | None]
 TOKEN = "0123456789abcdef" * 2
 INTERNAL_ERROR = {"error": {"code": -32603, "message": "internal error"}}
 
@@ -68,6 +68,8 @@ class FaultyNode:
                 if (answer := fault(lambda: node.forward_call(call))) is not None:
                     status = answer if isinstance(answer, int) else 200
                     body = json.dumps(answer).encode() if status == 200 else b""
+                    if isinstance(answer, tuple):
+                        status, body = answer[0], json.dumps(answer[1]).encode()
                     with contextlib.suppress(OSError):
                         self.send_response(status)
                         self.send_header("Content-Length", str(len(body)))

@@ -427,6 +427,45 @@ def test_no_refusal_frees_the_nonce_of_an_unknown_outcome(service, is_restarted)
     service.assert_paid_once(withdrawals, hashes)
 
 
+def assert_nonce_is_reserved(service, withdrawal, transaction_hash):
+    other = service.build_withdrawal()
+    hashes = [transaction_hash, service.withdraw_with_retries(other)]
+    service.assert_paid_once([withdrawal, other], hashes)
+
+
+@pytest.mark.parametrize("status", [408, 503])
+def test_http_failure_with_a_json_error_is_an_unknown_outcome(service, status):
+    service.node.faults[SEND] = lambda _: (status, {"error": {"code": -32000, "message": "failed"}})
+    withdrawal = service.build_withdrawal()
+    data = service.expect_error(withdrawal, -32002, "outcome_unknown")
+    assert_nonce_is_reserved(service, withdrawal, data["transaction_id"])
+
+
+def test_refusal_after_a_concurrent_transmission_frees_no_nonce(service):
+    service.node.faults[SEND] = lambda _: 429
+    withdrawal = service.build_withdrawal()
+    data = service.expect_error(withdrawal, -32002, "unavailable")
+
+    def refuse_after_repetition(_forward_call):
+        service.node.faults[SEND] = lose_request
+        service.expect_error(data["transaction"], -32002, "outcome_unknown")
+        return 429
+
+    service.node.faults[SEND] = refuse_after_repetition
+    service.expect_error(data["transaction"], -32002, "outcome_unknown")
+    assert_nonce_is_reserved(service, withdrawal, data["transaction_id"])
+
+
+def test_refusal_of_a_repetition_after_a_restart_frees_no_nonce(service):
+    service.node.faults[SEND] = lambda _: 429
+    withdrawal = service.build_withdrawal()
+    data = service.expect_error(withdrawal, -32002, "unavailable")
+    service.restart_gateway()
+    service.node.faults[SEND] = lambda _: 429
+    service.expect_error(data["transaction"], -32002, "outcome_unknown")
+    assert_nonce_is_reserved(service, withdrawal, data["transaction_id"])
+
+
 def test_repeated_refusal_blocks_no_payment(service):
     fields = service.build_withdrawal(maxFeePerGas="0x1", gas=hex(21_000))
     for _ in range(3):
@@ -486,3 +525,16 @@ def test_permanent_internal_error_blocks_no_other_payment(service):
     if "error" in (answer := service.send_transaction(service.build_withdrawal())):
         assert answer["error"]["data"]["blocked_by"] == data["transaction_id"]
         raise KnownIssueError("the payment waits for the cancellation of the failed one")
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_repetition_of_a_refused_cancellation_is_sent(service):
+    service.node.faults[SEND] = lose_request
+    service.expect_error(service.build_withdrawal(), -32002, "outcome_unknown")
+    service.node.faults[SEND] = lambda _: 429
+    cancellation = service.build_withdrawal(0, to=service.sender, nonce=0, **HIGH_FEES)
+    data = service.expect_error(cancellation, -32002, "unavailable")
+    if "error" in (answer := service.send_transaction(data["transaction"])):
+        assert answer["error"]["data"]["code"] == "nonce_taken"
+        assert "result" in service.send_transaction(cancellation)
+        raise KnownIssueError("only a new call cancels the payment")

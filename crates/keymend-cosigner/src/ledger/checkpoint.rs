@@ -69,7 +69,11 @@ pub(super) fn raise_generation(connection: &Connection) -> Result<()> {
 /// Fails if a read transaction stays open. A kill during the wait leaves `is_complete` unchanged.
 pub(super) fn wait_for_readers(connection: &Connection, format: u32) -> Result<()> {
     // A checkpoint waits only for the readers that precede a commit.
-    connection.pragma_update(None, "user_version", format)?;
+    match format {
+        1 => connection.pragma_update(None, "user_version", format)?,
+        // A log without the row of `state` would pass `check_log_generation` beside any main file.
+        _ => raise_generation(connection)?,
+    }
     run_full_checkpoint(connection)
 }
 

@@ -418,6 +418,24 @@ async fn log_of_the_same_checkpoint_is_refused_if_it_lacks_a_commit() {
     assert!(format!("{error:#}").contains("older generation"), "{error:#}");
 }
 
+#[test]
+fn log_of_a_failed_start_is_refused_beside_a_newer_file() {
+    let TestLedger { ledger, directory } = TestLedger::create(&format_rules());
+    ledger.close_file().unwrap();
+    let (path, log_path) = (directory.path().join("ledger"), directory.path().join("ledger-wal"));
+    let reader = rusqlite::Connection::open(&path).unwrap();
+    reader.execute_batch("BEGIN; SELECT * FROM transactions").unwrap();
+    Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
+    let old_log = fs::read(&log_path).unwrap();
+    drop(reader);
+    let mut ledger = TestLedger::open(directory, &format_rules(), START_MS);
+    assert_eq!(ledger.request_transfer(0, 1, START_MS), "ok");
+    ledger.ledger.close_file().unwrap();
+    fs::write(&log_path, old_log).unwrap();
+    let error = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
+    assert!(format!("{error:#}").contains("older generation"), "{error:#}");
+}
+
 /// Acts like `sqlite3`, whose close merges the log.
 fn execute_statements(path: &Path, statements: &str) {
     rusqlite::Connection::open(path).unwrap().execute_batch(statements).unwrap();

@@ -1,5 +1,7 @@
 //! The parameter of `eth_sendTransaction`, and the object with which a caller repeats it.
 
+use std::sync::LazyLock;
+
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use keymend_types::encoding::hash_value;
 use keymend_wallet::Transaction;
@@ -13,6 +15,9 @@ use super::history::{CallId, Payment};
 ///
 /// The caller carries them, so that they outlast the gateway's process.
 const REPETITION_FIELD: &str = "repetition";
+
+/// Encodes `is_refused` for this process only, since another can have sent the transaction again.
+static REFUSAL_TOKEN: LazyLock<[u8; 8]> = LazyLock::new(rand::random);
 
 #[derive(Debug)]
 pub(super) struct Call {
@@ -61,11 +66,11 @@ impl Call {
             let bytes = const_hex::decode(field.as_str()?).ok()?;
             let (id, rest) = bytes.split_first_chunk()?;
             let (digest, rest) = rest.split_first_chunk()?;
-            let (flag, signed) = rest.split_first()?;
+            let (flag, signed) = rest.split_first_chunk()?;
             let signed = (!signed.is_empty()).then(|| Bytes::copy_from_slice(signed));
             Some((
                 CallId(*id),
-                Attempt { digest: B256::new(*digest), is_refused: *flag == 1, signed },
+                Attempt { digest: B256::new(*digest), is_refused: *flag == *REFUSAL_TOKEN, signed },
             ))
         };
         let (id, attempt) = decode_field().ok_or_else(|| {
@@ -101,7 +106,7 @@ impl Call {
             _ => self.previous_attempt,
         };
         if let Some(Attempt { digest, is_refused, signed }) = attempt {
-            let flag = [u8::from(is_refused)];
+            let flag = if is_refused { *REFUSAL_TOKEN } else { [0; 8] };
             let bytes = [&self.id.0[..], &digest[..], &flag, &signed.unwrap_or_default()].concat();
             transaction[REPETITION_FIELD] = const_hex::encode_prefixed(bytes).into();
         }

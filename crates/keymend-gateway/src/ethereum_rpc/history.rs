@@ -63,6 +63,8 @@ pub(super) struct Entry {
     pub(super) sent_at: Instant,
     /// Whether the node has not accepted the last resend.
     pub(super) is_blocking: bool,
+    /// Whether a second call has sent the payment, so that a refusal of the first proves nothing.
+    is_retransmitted: bool,
     /// The entry that has the nonce again if the node refuses this one.
     replaced: Option<Box<Entry>>,
 }
@@ -109,6 +111,7 @@ impl History {
             status: Status::Unknown,
             sent_at: Instant::now(),
             is_blocking: false,
+            is_retransmitted: false,
             replaced,
         };
         self.insert_entry(nonce, entry);
@@ -127,6 +130,16 @@ impl History {
         if let Some(entry) = self.find_entry(nonce, payment) {
             entry.is_blocking = true;
         }
+    }
+
+    pub(super) fn mark_retransmitted(&mut self, nonce: u64, payment: &Payment) {
+        if let Some(entry) = self.find_entry(nonce, payment) {
+            entry.is_retransmitted = true;
+        }
+    }
+
+    pub(super) fn is_retransmitted(&mut self, nonce: u64, payment: &Payment) -> bool {
+        self.find_entry(nonce, payment).is_some_and(|entry| entry.is_retransmitted)
     }
 
     /// Records that a call returns the hash of the accepted payment, without a transmission.

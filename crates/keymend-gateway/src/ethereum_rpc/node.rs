@@ -53,7 +53,12 @@ impl EthereumNode {
         let (status, body) = answer.map_err(fail)?;
         check_size(body.len())?;
         let mut fields: serde_json::Map<_, _> = serde_json::from_slice(&body).unwrap_or_default();
+        let may_be_delivered =
+            method == "eth_sendRawTransaction" && matches!(status.as_u16(), 408 | 499..);
         match (fields.remove("error"), fields.remove("result")) {
+            (Some(error @ Value::Object(_)), _) if may_be_delivered => {
+                Err(fail(format!("answered {status}: {}", RpcError(error).get_message())))
+            }
             (Some(error @ Value::Object(_)), _) => Err(RpcError(error)),
             (_, Some(result)) => Ok(result),
             _ => Err(fail(format!("{} answered {status} without a result", self.0))

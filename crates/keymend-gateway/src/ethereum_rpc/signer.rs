@@ -108,8 +108,7 @@ impl Signer {
                     Outcome::Unknown("the gateway stops, and the Ethereum node has not answered".into())
                 }
             };
-            let is_refused = matches!(outcome, Outcome::Refused(_));
-            (is_refused, self.record_outcome(nonce, &payment, is_new, outcome))
+            self.record_outcome(nonce, &payment, is_new, outcome)
         });
         let (is_refused, result) = transmission.await.expect("it neither panics nor is aborted");
         call.is_refused = is_refused;
@@ -290,7 +289,10 @@ impl Signer {
             let is_same_call = payment.digest == digest
                 || (call.is_repetition && has_same_effect && !call.has_higher_fee(&payment));
             match (is_same_call, status) {
-                (true, Status::Unknown) => return Ok(Claim::Send { payment, is_new: false }),
+                (true, Status::Unknown) => {
+                    history.mark_retransmitted(nonce, &payment);
+                    return Ok(Claim::Send { payment, is_new: false });
+                }
                 // This can be a second withdrawal with equal fields.
                 (true, Status::Acknowledged) if !call.is_repetition => {
                     let error =
@@ -316,15 +318,22 @@ impl Signer {
         Ok(Claim::Send { payment, is_new: is_new || call.is_refused })
     }
 
+    /// Returns whether the node has refused every transmission of `payment`, and the call's result.
     fn record_outcome(
         &self,
         nonce: u64,
         payment: &Payment,
         is_new: bool,
         outcome: Outcome,
-    ) -> Result<B256> {
+    ) -> (bool, Result<B256>) {
         let mut history = self.history.lock();
-        match outcome {
+        let is_new = is_new && !history.is_retransmitted(nonce, payment);
+        let outcome = match outcome {
+            Outcome::Refused(error) if !is_new => Outcome::Unknown(error.get_message().into()),
+            outcome => outcome,
+        };
+        let is_refused = matches!(outcome, Outcome::Refused(_));
+        let result = match outcome {
             Outcome::Accepted { .. } => {
                 history.raise_status(nonce, payment, Status::Acknowledged);
                 *self.progressed_at.lock() = Instant::now();
@@ -345,6 +354,7 @@ impl Signer {
                 history.release_nonce(nonce, payment);
                 Err(error.into_refusal())
             }
-        }
+        };
+        (is_refused, result)
     }
 }
