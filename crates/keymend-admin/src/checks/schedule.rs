@@ -97,7 +97,7 @@ pub(super) fn exclude_late_cancellations(change: &Change, state: &ClusterState) 
 }
 
 /// T7: returns `change` without its enablings that follow a schedule or destruction which `state`
-/// lacks. They outrank those when an outdated file delivers them. They end no disabling of `state`.
+/// lacks. They outrank those when an outdated file delivers them. They enable no key whose status is `Disabled`.
 pub(super) fn exclude_early_cancellations(mut change: Change, state: &ClusterState) -> Change {
     let is_early_cancellation = |record: &Record| {
         let Record::KeyStatus(key) = record else { return false };

@@ -480,6 +480,56 @@ mod known_issues {
     }
 
     #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a lost enabling ends a later disabling")]
+    async fn lost_enabling_ends_no_later_disabling_of_a_scheduled_key() {
+        let workspace = Workspace::new();
+        let (cluster, key_id) = start_copied_cluster(&workspace).await;
+        let run_command = |name| workspace.run_command(&format!("key {name} {key_id} {APPROVAL}"));
+        for name in ["schedule-destruction", "enable"].repeat(2) {
+            run_command(name);
+        }
+        restore_disks(&workspace, &cluster).await;
+        for name in ["disable", "schedule-destruction"] {
+            run_command(name);
+        }
+        workspace.build_command(&format!("{SYNC} --cluster lost.json")).output().unwrap();
+        let output = workspace.build_command(&format!("sign {key_id} --message 00")).output();
+        assert!(
+            !output.unwrap().status.success(),
+            "known issue: a lost enabling ends a later disabling"
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: an older file destroys a key despite its cancellation")]
+    async fn lost_cancellation_holds_for_a_key_that_was_disabled_before_its_schedule() {
+        let workspace = Workspace::new();
+        let cluster = workspace.start_cluster(5).await;
+        let key_id = workspace.run_command("key create --scheme ed25519");
+        workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
+        workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+        copy_disks(&workspace, &cluster, "node", "backup").await;
+        let schedule = "key schedule-destruction --waiting-period 1ms";
+        workspace.run_command(&format!("{schedule} {key_id} {APPROVAL}"));
+        // A schedule with this waiting period expires after 10 s.
+        tokio::time::sleep(Duration::from_secs(12)).await;
+        cluster.kill_node(NodeId(5)).await.unwrap();
+        workspace.run_with_code(4, &format!("key destroy {key_id} {APPROVAL}"));
+        workspace.write_file("destroyed.json", workspace.read_file("cluster.json"));
+        workspace.run_with_code(4, &format!("key enable {key_id} {APPROVAL}"));
+        workspace.run_command(&build_replacement(&workspace, 5));
+        restore_disks(&workspace, &cluster).await;
+        workspace.run_with_code(1, &format!("{SYNC} --cluster lost.json"));
+        workspace.build_command("cluster sync --cluster destroyed.json").output().unwrap();
+        workspace.build_command("cluster sync").output().unwrap();
+        assert_ne!(
+            workspace.load_state().get_key_status(&key_id.parse().unwrap()),
+            keymend_types::cluster::KeyStatus::Destroyed,
+            "known issue: an older file destroys a key despite its cancellation"
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: entry 0 buries a revocation from a node's own file")]
     async fn outdated_revocation_holds_if_a_node_starts_with_it() {
         let workspace = Workspace::new();
