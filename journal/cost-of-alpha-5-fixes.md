@@ -16,6 +16,15 @@
 
 Signing and the rebuild cost the same. Creations take 30% longer, probably because each now waits until its cell has synced the catalog row, and because key events start a sync of the audit log. The two were not timed separately.
 
+`brief.toml` ran again at 7e91d66e, with all fixes, both builds without LTO. No request failed or was late.
+
+| Measure | a082da2f | 7e91d66e |
+|---|---|---|
+| CPU per signature, µs | 3,021; 2,896; 2,693 | 2,897; 2,816; 2,818 |
+| Slowest request, ms | 30; 36; 21 | 29; 23; 35 |
+| Rebuild, s | 0.32; 0.32; 0.28 | 0.27; 0.29; 0.29 |
+| Creating 60,000 keys, s | 29.7; 27.2; 26.5 | 35.3; 33.2; 33.7 |
+
 ## Zone faults
 
 `scenarios/gray-failures/zone-faults-in-turn.toml` ran likewise against d4d128c2, which also has the earlier hedge and the second authorization of waiting outputs. Both builds were without LTO.
