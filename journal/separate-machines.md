@@ -81,3 +81,10 @@ The flapping zone's rebuild fell from 54.5 to 19.4 s, its late requests from 8,2
 6. Do this release's last changes of the planner, the rebuild and the catalog remove the late requests and the slow rebuild above, which no run on one machine showed?
 
 Answer to 6: the slow rebuild, yes; the late requests, no. Three runs at 71357b71 had 3,419, 200 and 227, a cut of 5 minutes had 1,036, and an [upgrade by zone](rolling-upgrades.md#on-separate-machines) 761.
+
+## Questions for 0.2.0-alpha.5
+
+7. Where does the time go at 6f5ce54e when a zone is cut off at 4,000 to 12,000 signatures/s, when it is rebuilt, and after a power loss of all nodes? Which late requests follow a pause of a holder's host?
+8. Do the changes that follow from that table meet the targets there, against a082da2f on the same machines?
+
+One machine cannot answer them: 48 nodes with three-holder ECDSA exceed its 32 cores at half of that rate, and loopback lacks the cost of packets. The smallest cluster is again the brief's.
