@@ -87,3 +87,31 @@ The limit of a signature is 1.5 round trips between zones, and the 3 ms to and f
   So the target of 40,000/s needs fewer packets or a network without tunnels, and no further arithmetic.
 - With a zone cut off, the goodput reached 10,400/s at 1 GB/s in total, but single requests were late from 2,300/s on, beside a machine that lost 62% of its cores.
 - The late requests of a faulty zone need a second fault, the starved third holder. No choice of signers avoids it: every other set includes a slow holder.
+
+## At 6f5ce54e, before the speed work of 0.2.0-alpha.5
+
+One run on 48 machines with IFMA, whose median round trip was 2.1 ms. `probe-pauses` ran on every core, and `attribute-late` matched each late request with its holders' machines.
+The limits are those above. The hosts withheld 13% of the cores on average, 36% at the 90th percentile, and 54% of node 26.
+
+| Phase | Limit | Half done | 90% | Last | Computing | Sending | Disk | Withheld | Waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| Create 60,000 keys | 1.6 s | 22.5 s | 22.5 s | 22.5 s | 18% | 36% | 3% | 12% | 30% |
+| Sign, all nodes up; median, and slowest 1% | 6.5 ms | 11 to 13 ms | | 51 to 84 ms | 7% | 25% | 5% | 13% | 49% |
+| Sign, a zone is cut off; the other 32 machines | 7.2 ms | 13 to 16 ms | | 95 to 210 ms | 17% | 28% | 3% | 10% | 43% |
+| The same at 8,000/s | 7.2 ms | 21 to 22 ms | | 103 to 111 ms | 26% | 38% | 1% | 6% | 28% |
+| Rebuild a zone's 100,000 shares, from the start of the processes | 0.1 s | 1.4 s | 2.8 s | 3.9 s | | | | | |
+| That zone is ready; its 16 machines | 0.6 s | 15.2 s | 19.5 s | 19.9 s | 11% | 25% | 2% | 16% | 45% |
+| The 3 s after a power loss of all nodes | | | | 4 s for the backlog | 29% | 38% | 1% | 14% | 18% |
+
+| Late requests | Why |
+|---|---|
+| 52 of 420,000 at 4,000/s, beside the slow, cut or destroyed zone | Each has a healthy holder whose host withheld over a third of its cores, mostly node 26. No pause exceeded 110 ms. Many took 300 to 420 ms in one attempt: each wake-up of such a machine is slow, and a signature needs many in series |
+| The ramp with a zone cut off: 20 below 8,900/s | The same, with nodes 16 and 22 |
+| That ramp from 9,300/s on | More work: the hottest key's holders use 1.65 cores and lose 0.25. The 99th percentile reaches 3.4 s before refusals set in, and 5,600 requests fail |
+| After the power loss: new requests for 2 s; 95 failed as `overloaded` before their timeout | The nodes serve after 0.2 s, but lack five-holder seeds for 1.5 s. The backlog takes the three-holder protocol with empty pools, at 1 GB/s, and half of those attempts follow a failure |
+
+What follows:
+
+- A three-holder signature sends 165 to 175 KB, not the 117 that it needs, because the pools fill their surplus during the outage. Fewer bytes, and fewer wake-ups in series, come first.
+- A returning zone waits: its background threads use 6% of a core. So does a creation, for its slowest holder.
+- After a power loss, the machines are busy with the wrong protocol.
