@@ -243,8 +243,11 @@ impl Schemes {
             return self.abort_session(context, id, refusal);
         }
         let (record, peers) = (version.record.clone(), self.ecdsa_sessions[&id].peers);
+        let now = context.get_now();
+        self.vole_usage.record_events(now, peers.len());
+        let node_rate = self.vole_usage.get_rate(now);
         let voles =
-            peers.map(|peer| self.get_vole_pool(peer).take_receiver_half(context.get_now(), id));
+            peers.map(|peer| self.get_vole_pool(peer).take_receiver_half(now, id, node_rate));
         let preparation = Box::new(Preparation { version, authorization, voles });
         let (is_coordinator, is_waiting) =
             (id.coordinator == context.id, !preparation.is_complete());

@@ -46,6 +46,8 @@ pub(crate) struct Schemes {
     frost_attempts: BTreeMap<AttemptId, Box<frost::FrostAttempt>>,
     ecdsa_attempts: BTreeMap<AttemptId, Box<ecdsa_attempt::EcdsaAttempt>>,
     ecdsa_sessions: BTreeMap<SessionId, Box<ecdsa::Session>>,
+    /// The receiver halves that those sessions take from all pools.
+    vole_usage: vole_pool::EventRate,
     pacer: background::Pacer,
     /// The estimated CPU time of the unfinished signing jobs.
     backlog: Duration,

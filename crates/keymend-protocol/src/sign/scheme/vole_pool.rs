@@ -38,8 +38,11 @@ const SURPLUS_TIME: Duration = Duration::from_secs(10);
 /// The credit that one VOLE of a surplus costs. Each attempt for a common key earns 1, so the 20 pools
 /// of 5 holders take a tenth of a VOLE per signature, and fill within about the lifetime of a setup.
 const VOLE_CREDIT: usize = 200;
-/// The credit that a used VOLE earns, so a pool in use grows by half of that use.
-const USAGE_CREDIT: usize = VOLE_CREDIT * 3 / 2;
+/// The credit that a used VOLE earns besides its replacement, so a pool in use grows by half of that use.
+const GROWTH_CREDIT: usize = VOLE_CREDIT / 2;
+/// R9: a node that uses more VOLEs per second only replaces them. The holders of the hottest keys
+/// limit a cluster in an outage, and growth would add half to their traffic.
+const MAX_GROWING_NODE_RATE: u32 = 512;
 /// Limits the VOLEs of a surplus in transit, and those that unused credit pays for.
 const MAX_SURPLUS_WINDOW: usize = 64;
 /// After this time a refill counts as lost. Nothing of it is ever sent again. It is long, because
@@ -96,15 +99,19 @@ impl Refill {
 }
 
 impl VolePool {
-    /// S10: removes a half for `session_id`, or makes that session wait for one.
+    /// S10: removes a half for `session_id`, or makes that session wait for one. `node_rate` is the
+    /// number of halves per second that this node takes from all its pools.
     pub(super) fn take_receiver_half(
         &mut self,
         now: Instant,
         session_id: SessionId,
+        node_rate: u32,
     ) -> Option<ReceiverVole> {
         self.usage.record_events(now, 1);
         self.consumed_count += 1;
-        self.add_credit(USAGE_CREDIT);
+        self.add_credit(
+            VOLE_CREDIT + GROWTH_CREDIT * usize::from(node_rate <= MAX_GROWING_NODE_RATE),
+        );
         let half = self.receiver_halves.take_oldest();
         self.waiters.extend(half.is_none().then_some((now, session_id)));
         half
