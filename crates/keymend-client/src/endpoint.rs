@@ -303,6 +303,12 @@ impl Endpoint {
             && health.get_reachability(Instant::now()) == Reachability::Responsive
     }
 
+    /// Returns whether [`Self::send_request`] would fail at once.
+    pub(crate) fn is_refusing_connections(&self) -> bool {
+        let health = self.health.lock();
+        health.failure.is_some() && health.get_open_connection().is_none()
+    }
+
     pub(crate) fn count_in_flight(&self) -> u32 {
         self.health.lock().in_flight_count
     }

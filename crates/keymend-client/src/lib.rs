@@ -43,6 +43,7 @@ mod listing;
 mod names;
 mod operator;
 mod pacing;
+mod retry_window;
 mod routing;
 mod state_file;
 mod submission;

@@ -9,12 +9,12 @@ use keymend_types::response_time::ResponseTime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use crate::retry_window::RetryWindow;
+
 /// One client can have as many open calls as this many coordinators.
 const BUDGET_SCALE: u32 = 8;
 /// The requests that may wait for an overload to end. It is the largest burst that loses none.
 const MAX_WAITING_COUNT: usize = 8192;
-/// The late requests that may retry at once. It paces their backlog after an outage or an overload.
-pub(crate) const MAX_LATE_RETRY_COUNT: usize = 64;
 /// A sustained overload ends after this long without a refused call, or without a successful one.
 const SHEDDING_DURATION: Duration = Duration::from_secs(1);
 const LOG_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,7 +28,7 @@ pub(crate) struct Pacing {
     /// When a sustained overload ends, and the timeout of the call that has waited in vain.
     shedding: Option<(Instant, Duration)>,
     waiting_permits: Arc<Semaphore>,
-    late_permits: Arc<Semaphore>,
+    pub(crate) retry_window: Arc<RetryWindow>,
     next_log_at: Instant,
 }
 
@@ -41,7 +41,7 @@ impl Pacing {
             succeeded_at: now,
             shedding: None,
             waiting_permits: Arc::new(Semaphore::new(MAX_WAITING_COUNT)),
-            late_permits: Arc::new(Semaphore::new(MAX_LATE_RETRY_COUNT)),
+            retry_window: RetryWindow::new(),
             next_log_at: now,
         }
     }
@@ -90,11 +90,6 @@ impl Pacing {
     /// S6: lets one more request wait for an overload to end, unless too many do.
     pub(crate) fn acquire_waiting_permit(&self) -> Option<OwnedSemaphorePermit> {
         self.waiting_permits.clone().try_acquire_owned().ok()
-    }
-
-    /// S6: lets one more late request retry, unless too many do.
-    pub(crate) fn acquire_late_permit(&self) -> Option<OwnedSemaphorePermit> {
-        self.late_permits.clone().try_acquire_owned().ok()
     }
 }
 

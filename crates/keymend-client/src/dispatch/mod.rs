@@ -7,7 +7,7 @@ mod timer;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keymend_crypto::THRESHOLD;
@@ -25,6 +25,7 @@ use crate::connection::STALL_TIMEOUT;
 use crate::endpoint::{Endpoint, Prediction, Reachability, Reservation};
 use crate::exchange::{decode_results, encode_requests};
 use crate::key_votes::KeyVotes;
+use crate::retry_window::RetryPermit;
 use crate::routing::{Query, RESPONSE_TIME_STEP, Route};
 use crate::upload::Upload;
 use crate::{Client, Error, Key, Result};
@@ -160,7 +161,8 @@ impl<'a> Dispatch<'a> {
         let mut next_check = self.started + self.timer.get_check_interval(Duration::ZERO);
         loop {
             let check_at = Some(next_check).filter(|_| !self.in_flight.is_empty());
-            let wake_at = [self.retries.retry_at, check_at]
+            let slow_at = self.retries.late_permit.as_ref().map(|(_, slow_at)| *slow_at);
+            let wake_at = [self.retries.retry_at, check_at, slow_at]
                 .into_iter()
                 .flatten()
                 .fold(self.deadline, Ord::min);
@@ -171,10 +173,16 @@ impl<'a> Dispatch<'a> {
                         return Ok(response);
                     }
                 }
+                Some(permit) = OptionFuture::from(self.retries.permit_request.as_mut()) => {
+                    self.retries.accept_permit(self.client, permit, Instant::now());
+                    self.retries.retry_at = Some(self.started);
+                }
                 () = sleep_until(wake_at) => next_check = Instant::now() + self.check_attempts()?,
             }
-            self.retries.late_permit = None;
             let now = Instant::now();
+            if let Some((permit, _)) = self.retries.late_permit.take_if(|(_, end)| *end <= now) {
+                permit.record_congestion();
+            }
             if now >= self.deadline {
                 return Err(self.client.describe_timeout(self.last_error.take()));
             }
@@ -195,6 +203,9 @@ impl<'a> Dispatch<'a> {
         let Some(best) = nodes.iter().map(|node| node.reachability).min() else {
             return Ok(interval);
         };
+        if best == Reachability::Unreachable {
+            self.retries.record_outage(now - self.started);
+        }
         let wait = if self.is_uploading(best, now) {
             interval
         } else if self.timer.is_hedged {
@@ -275,17 +286,22 @@ impl<'a> Dispatch<'a> {
     /// Starts the first attempt, or one after a failure.
     fn start_retry(&mut self, now: Instant) -> Result<()> {
         let is_late = self.timer.is_hedged && self.is_late(now);
-        let permit = is_late.then(|| self.client.shared.pacing.lock().acquire_late_permit());
-        if matches!(permit, Some(None)) {
+        if is_late && !self.retries.acquire_permit(self.client, now) {
             self.retries.delay_retry(self.client, now);
             return self.check_overload(now);
         }
-        let Some(route) = self.select_route(now, false) else {
+        // An attempt that must fail at once would cost each call of an outage's backlog a whole pass.
+        let mut route = self.select_route(now, false);
+        let can_skip = is_late && self.last_error.is_some();
+        if route.take_if(|route| can_skip && route.endpoint.is_refusing_connections()).is_some() {
+            self.retries.record_outage(now - self.started);
+        }
+        let Some(route) = route else {
+            self.retries.late_permit = None;
             self.start_pass();
             self.retries.delay_retry(self.client, now);
             return Ok(());
         };
-        self.retries.late_permit = permit.flatten();
         self.start_attempt(route, Cause::Failure, now);
         Ok(())
     }
@@ -447,8 +463,10 @@ impl<'a> Dispatch<'a> {
         let index = self.in_flight.iter().position(|open| open.node.0.node_id == node_id);
         let OpenAttempt { node, started, cause, upload } =
             self.in_flight.swap_remove(index.expect("every result has an attempt in flight"));
+        let permit = self.retries.late_permit.take().map(|(permit, _)| permit);
         let error = match result {
             Ok(response) => {
+                permit.into_iter().for_each(RetryPermit::record_success);
                 if self.timer.is_hedged {
                     let mut pacing = self.client.shared.pacing.lock();
                     pacing.record_duration(now, (now - started) / self.timer.batch_factor);
@@ -465,6 +483,7 @@ impl<'a> Dispatch<'a> {
             Err(error)
                 if self.timer.is_hedged && error.get_code() == Some(ErrorCode::Overloaded) =>
             {
+                permit.into_iter().for_each(RetryPermit::record_congestion);
                 return self.retry_after_overload(node_id, error, now).map(|()| None);
             }
             Err(error) => error,
@@ -509,7 +528,7 @@ pub(crate) fn build_first_hint(now: Instant, deadline: Instant) -> AttemptHint {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::pacing::MAX_LATE_RETRY_COUNT;
+    use crate::retry_window::MIN_WINDOW_SIZE;
     use crate::tests::MockCluster;
     use keymend_types::api::RequestError;
 
@@ -567,7 +586,7 @@ mod tests {
             (!dispatch.in_flight.is_empty()).then_some(dispatch)
         };
         let retries: Vec<_> = (0..1000).filter_map(|_| retry_request(late_start)).collect();
-        assert_eq!(retries.len(), MAX_LATE_RETRY_COUNT);
+        assert_eq!(retries.len(), MIN_WINDOW_SIZE);
         assert!(retry_request(now).is_some());
         drop(retries);
         assert!(retry_request(late_start).is_some());

@@ -2,17 +2,23 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use keymend_types::api::ErrorCode;
 use rand::RngExt;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use crate::retry_window::RetryPermit;
 use crate::{Client, Error};
 
 /// Retryable refusals that move on to the next node without a delay.
 const IMMEDIATE_RETRY_COUNT: u32 = 2;
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// The retry of a late request is slow after the latency target divided by this. Timely requests
+/// share its queues at the signers.
+const SLOW_RETRY_DIVISOR: u32 = 3;
 
 /// The retries of one request.
 #[derive(Default)]
@@ -21,8 +27,13 @@ pub(super) struct RetryPolicy {
     refusal_count: u32,
     delay_count: u32,
     waiting_permit: Option<OwnedSemaphorePermit>,
-    /// Held from a late request's retry until its result or its first check.
-    pub(super) late_permit: Option<OwnedSemaphorePermit>,
+    /// The request's age when it last reached no node, before any refusal as `overloaded`.
+    outage_duration: Duration,
+    has_met_overload: bool,
+    /// A late request's position in the queue of the retry window.
+    pub(super) permit_request: Option<BoxFuture<'static, RetryPermit>>,
+    /// Held from a late request's retry until its result, or until this time, when it counts as slow.
+    pub(super) late_permit: Option<(RetryPermit, Instant)>,
 }
 
 impl RetryPolicy {
@@ -30,6 +41,30 @@ impl RetryPolicy {
     pub(super) fn record_refusal(&mut self) -> bool {
         self.refusal_count += 1;
         self.refusal_count <= IMMEDIATE_RETRY_COUNT
+    }
+
+    /// S6: returns whether a late request may retry. Otherwise it has a `permit_request`.
+    pub(super) fn acquire_permit(&mut self, client: &Client, now: Instant) -> bool {
+        if self.late_permit.is_none() && self.permit_request.is_none() {
+            let window = client.shared.pacing.lock().retry_window.clone();
+            match window.try_acquire_permit() {
+                Some(permit) => self.accept_permit(client, permit, now),
+                None => self.permit_request = Some(window.acquire_permit().boxed()),
+            }
+        }
+        self.late_permit.is_some()
+    }
+
+    pub(super) fn accept_permit(&mut self, client: &Client, permit: RetryPermit, now: Instant) {
+        self.permit_request = None;
+        self.late_permit = Some((permit, now + client.latency_target / SLOW_RETRY_DIVISOR));
+    }
+
+    /// Notes that a request of this `age` has found its node unreachable.
+    pub(super) fn record_outage(&mut self, age: Duration) {
+        if !self.has_met_overload {
+            self.outage_duration = age;
+        }
     }
 
     pub(super) fn has_delayed(&self) -> bool {
@@ -65,7 +100,7 @@ impl RetryPolicy {
     ///
     /// A bounded number of requests wait for an overload to end, for half of the timeout. So a
     /// burst loses none, and an open-loop caller's requests do not pile up. Once a single call has
-    /// waited in vain, no other does while the overload lasts.
+    /// waited in vain, no other does while the overload lasts. The wait for an outage to end does not count.
     pub(super) fn is_error_final(
         &mut self,
         client: &Client,
@@ -76,7 +111,8 @@ impl RetryPolicy {
         if error.get_code() != Some(ErrorCode::Overloaded) {
             return false;
         }
-        let (now, has_expired) = (Instant::now(), age >= client.timeout / 2);
+        self.has_met_overload = true;
+        let (now, has_expired) = (Instant::now(), age - self.outage_duration >= client.timeout / 2);
         let mut pacing = client.shared.pacing.lock();
         if is_single && (has_expired || pacing.is_shedding(now, client.timeout)) {
             pacing.record_shed_call(now, client.timeout);

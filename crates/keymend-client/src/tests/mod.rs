@@ -11,6 +11,7 @@ mod key_status;
 mod listing;
 mod liveness;
 mod mock;
+mod outages;
 mod signing;
 
 pub(crate) use mock::{MockCluster, wait_until};

@@ -1,0 +1,72 @@
+//! P4, S6: the calls that wait while all nodes are down.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use keymend_types::api::{ErrorCode, RequestError};
+use tokio::time::{Instant, sleep};
+
+use super::fixture::NODE_COUNT;
+use super::mock::{MockCluster, Reply};
+use crate::retry_window::MIN_WINDOW_SIZE;
+use crate::{Client, NodeId, Result};
+
+/// Starts `call_count` calls while all nodes are down, and restarts them after `outage`. Returns the
+/// time from the restart until the last result.
+async fn measure_backlog(
+    cluster: &mut MockCluster,
+    client: &Client,
+    call_count: usize,
+    outage: Duration,
+) -> Result<Duration> {
+    assert_eq!(client.connect_all().await, []);
+    for node_id in (1..=NODE_COUNT).map(NodeId) {
+        cluster.stop_node(node_id).await;
+    }
+    let calls = Vec::from_iter((0..call_count).map(|index| {
+        let (client, (arguments, _)) = (client.clone(), cluster.build_arguments(index as u8, b""));
+        tokio::spawn(async move { client.sign(arguments).await })
+    }));
+    sleep(outage).await;
+    for node_id in (1..=NODE_COUNT).map(NodeId) {
+        cluster.restart_node(node_id, 1).await;
+    }
+    let restarted_at = Instant::now();
+    join_all(calls).await.into_iter().try_for_each(|result| result.unwrap().map(drop))?;
+    Ok(restarted_at.elapsed())
+}
+
+/// A fixed window of 64 calls would need 3.9 s.
+#[tokio::test(start_paused = true)]
+async fn backlog_uses_the_capacity_of_fast_nodes() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.create_client();
+    cluster.set_delay(Some(Duration::from_millis(40)));
+    let duration = measure_backlog(&mut cluster, &client, 6000, Duration::from_secs(1)).await;
+    assert!(*duration.as_ref().unwrap() < Duration::from_millis(1500), "{duration:?}");
+    let window = client.shared.pacing.lock().retry_window.clone();
+    let permits = Vec::from_iter(std::iter::from_fn(|| window.try_acquire_permit()));
+    assert!(permits.len() <= MIN_WINDOW_SIZE + 1, "{} permits remain", permits.len());
+}
+
+/// The window stays at 64 calls per 100 ms.
+#[tokio::test(start_paused = true)]
+async fn backlog_is_paced_beside_slow_nodes() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.create_client();
+    cluster.set_delay(Some(Duration::from_millis(120)));
+    let duration = measure_backlog(&mut cluster, &client, 2000, Duration::from_secs(1)).await;
+    assert!(*duration.as_ref().unwrap() > Duration::from_secs(3), "{duration:?}");
+}
+
+/// The calls are older than half of their timeout when the first nodes refuse them.
+#[tokio::test(start_paused = true)]
+async fn short_overload_after_a_long_outage_fails_no_call() {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.create_client().with_timeout(Duration::from_secs(10));
+    cluster.set_script(|index, _, response| match index < 50 {
+        true => Reply::Refuse(RequestError::new(ErrorCode::Overloaded, "scripted")),
+        false => Reply::Answer(response),
+    });
+    measure_backlog(&mut cluster, &client, 100, Duration::from_secs(6)).await.unwrap();
+}
