@@ -489,15 +489,17 @@ fn pools_grow_during_an_outage() {
 
 /// R9: at 500 signatures/s, each holder uses 1,000 VOLEs/s.
 #[test]
-fn holders_of_a_hot_key_only_replace_the_voles_that_they_use() {
+fn pools_of_a_hot_key_stop_growing_at_one_second_of_their_use() {
     let mut fixture = start_compact_holders();
-    sign_steadily(&mut fixture, 1000, SECOND / 500);
+    sign_steadily(&mut fixture, 1500, SECOND / 500);
     fixture.take_messages();
     sign_steadily(&mut fixture, 1000, SECOND / 500);
     let messages = fixture.take_messages();
     let vole_count: usize =
         messages.iter().filter_map(get_refill).map(|refill| refill.requests.len()).sum();
     assert!((5800..=6200).contains(&vole_count), "{vole_count} VOLEs for 1,000 signatures");
+    let count = count_pooled_signatures(&mut fixture);
+    assert!((450..=600).contains(&count), "{count} pooled signatures");
 }
 
 /// 3,400 signatures by five holders earn each of the 20 pools 16 VOLEs beyond its reserve.

@@ -40,9 +40,11 @@ const SURPLUS_TIME: Duration = Duration::from_secs(10);
 const VOLE_CREDIT: usize = 200;
 /// The credit that a used VOLE earns besides its replacement, so a pool in use grows by half of that use.
 const GROWTH_CREDIT: usize = VOLE_CREDIT / 2;
-/// R9: a node that uses more VOLEs per second only replaces them. The holders of the hottest keys
-/// limit a cluster in an outage, and growth would add half to their traffic.
-const MAX_GROWING_NODE_RATE: u32 = 512;
+/// R9: on a node that uses more VOLEs per second, a pool grows only to [`BUSY_SURPLUS_TIME`] of its use.
+/// Such nodes limit a cluster in an outage, and growth would add half to their traffic.
+const BUSY_NODE_RATE: u32 = 512;
+/// Outlasts a refill on a machine whose host withholds its cores.
+const BUSY_SURPLUS_TIME: Duration = Duration::from_secs(1);
 /// Limits the VOLEs of a surplus in transit, and those that unused credit pays for.
 const MAX_SURPLUS_WINDOW: usize = 64;
 /// After this time a refill counts as lost. Nothing of it is ever sent again. It is long, because
@@ -109,9 +111,9 @@ impl VolePool {
     ) -> Option<ReceiverVole> {
         self.usage.record_events(now, 1);
         self.consumed_count += 1;
-        self.add_credit(
-            VOLE_CREDIT + GROWTH_CREDIT * usize::from(node_rate <= MAX_GROWING_NODE_RATE),
-        );
+        let is_growing = node_rate <= BUSY_NODE_RATE
+            || self.receiver_halves.len() < self.usage.estimate_count(now, BUSY_SURPLUS_TIME);
+        self.add_credit(VOLE_CREDIT + GROWTH_CREDIT * usize::from(is_growing));
         let half = self.receiver_halves.take_oldest();
         self.waiters.extend(half.is_none().then_some((now, session_id)));
         half
