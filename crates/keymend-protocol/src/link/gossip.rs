@@ -21,7 +21,7 @@ use crate::cluster::{ClusterState, SignedChange, SuccessorPriority};
 use crate::event::Event;
 use crate::keyring::WriteOwner;
 use crate::message::Message;
-use crate::{Alarm, ChangeDigest, Context, Instant, LinkId, NodeId, StateDigest};
+use crate::{Alarm, ChangeDigest, Context, Instant, LinkId, NodeId, Priority, StateDigest};
 
 /// The cell peers to which a node passes a change. A node that all of them miss, about 1 in 400,
 /// pulls it when it sees the next frame.
@@ -66,8 +66,8 @@ pub(crate) struct Gossip {
     /// The heads of the log, as of the last alarm or merge.
     head_count: usize,
     pub(super) staging: Staging,
-    /// The running jobs that verify or merge the changes of links.
-    pub(super) job_count: usize,
+    /// The running jobs that verify or merge the changes of links, by [`Priority`].
+    pub(super) job_counts: [usize; 2],
     /// The tags of the states that the operators have confirmed for this process.
     confirmed_tags: BTreeSet<u64>,
     /// T6: the omitted changes for which this process has raised an alarm.
@@ -92,7 +92,7 @@ impl Gossip {
             has_refused_layout: false,
             head_count: 0,
             staging: Staging::default(),
-            job_count: 0,
+            job_counts: [0; 2],
             confirmed_tags: BTreeSet::new(),
             reported_omissions: BTreeSet::new(),
         }
@@ -136,7 +136,7 @@ pub(super) struct LinkSync {
     /// When the link last carried one of several pages, in either direction.
     pub(super) paged_at: Instant,
     held: VecDeque<HeldMessage>,
-    pub(super) unverified: VecDeque<ReceivedChanges>,
+    pub(super) unverified: VecDeque<(Priority, ReceivedChanges)>,
 }
 
 /// A message that waits for authentication or a merge.

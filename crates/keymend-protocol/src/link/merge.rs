@@ -6,7 +6,9 @@ use keymend_crypto::identity::PublicKey;
 use super::gossip::{RECENT_CHANGE_COUNT, publish_merge};
 use super::voting::select_admission;
 use crate::api::NodeState;
-use crate::cluster::{Admission, ChangeError, ClusterState, MergeOutcome, SignedChange};
+use crate::cluster::{
+    Admission, ChangeError, ClusterState, MergeDuration, MergeOutcome, SignedChange,
+};
 use crate::schedule::JobResult;
 use crate::{AuditEvent, ChangeDigest, Context, LinkId, NodeId, Priority, StateDigest};
 
@@ -49,6 +51,7 @@ pub struct MergeJob {
     changes: Vec<SignedChange>,
     state: ClusterState,
     earlier_job_count: usize,
+    pub(super) duration: MergeDuration,
 }
 
 /// A [`MergeJob`] that has run.
@@ -183,11 +186,19 @@ fn continue_merge(
     changes: Vec<SignedChange>,
     earlier_job_count: usize,
 ) -> MergeStep {
-    if earlier_job_count == MAX_JOB_COUNT || context.cluster.is_merge_quick(&changes) {
+    let duration = context.cluster.estimate_merge(&changes);
+    if earlier_job_count == MAX_JOB_COUNT || duration == MergeDuration::Quick {
         return MergeStep::Done(merge_changes(context, source, &changes));
     }
     let (rules, state) = (MergeRules::new(context, source), context.cluster.clone());
-    MergeStep::Run(Box::new(MergeJob { source, rules, changes, state, earlier_job_count }))
+    MergeStep::Run(Box::new(MergeJob {
+        source,
+        rules,
+        changes,
+        state,
+        earlier_job_count,
+        duration,
+    }))
 }
 
 /// Adopts the state of `merge`, or repeats it if the node's state has changed meanwhile.

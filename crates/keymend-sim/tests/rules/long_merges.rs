@@ -1,5 +1,8 @@
 //! Merges that would stall the event loop, and so run in a job on a copy of the state.
 
+use std::time::Duration;
+
+use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{KeyStatus, SignedChange, VotePhase};
 use keymend_protocol::link::{MergeJob, MergeStep};
@@ -68,4 +71,35 @@ fn outdated_job_undoes_no_change_and_the_merge_ends() {
     }
     assert!(matches!(step, MergeStep::Done(_)));
     assert_eq!(count_statuses(&cluster, NODE_ID), 33);
+}
+
+/// Every peer sends a change again, and so does its submitter.
+#[test]
+fn known_changes_need_no_job() {
+    let (mut cluster, _) = start_nodes(5);
+    let changes = approve_disablings(&cluster, 31);
+    cluster.submit_changes(NODE_ID, &changes[1..]);
+    let step = cluster.with_node(NODE_ID, |node| node.start_merge(changes, false));
+    assert!(matches!(step, MergeStep::Done(report) if report.outcome.accepted.len() == 1));
+}
+
+/// T3, R9: signing messages wait for the merge.
+#[test]
+fn short_merge_overtakes_background_jobs() {
+    const JOB_TIME: Duration = Duration::from_millis(20);
+    let (mut cluster, _) = start_nodes(5);
+    for node_id in cluster.list_nodes() {
+        cluster.set_job_time(node_id, JOB_TIME);
+        for _ in 0..40 {
+            let request = cluster.create_key_request(Scheme::Ed25519);
+            cluster.send_request(node_id, request);
+        }
+    }
+    cluster.run_for(5 * JOB_TIME);
+    cluster.submit_changes(NODE_ID, &approve_disablings(&cluster, 30));
+    // One job can have just started.
+    cluster.run_for(2 * JOB_TIME + JOB_TIME / 4);
+    for node_id in cluster.list_nodes() {
+        assert_eq!(count_statuses(&cluster, node_id), 30, "node_id {node_id}");
+    }
 }

@@ -52,5 +52,5 @@ pub use record::{
 };
 pub use schedule::ScheduleReceipt;
 pub use shared_map::SharedMap;
-pub use state::{ClusterState, MergeOutcome};
+pub use state::{ClusterState, MergeDuration, MergeOutcome};
 pub use text::ChangeText;

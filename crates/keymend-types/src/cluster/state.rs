@@ -32,6 +32,19 @@ const MAX_QUICK_SIGNATURE_COUNT: usize = 64;
 const MAX_QUICK_BYTES: usize = 32 * 1024;
 /// The records of this many changes are derived again in about 2 ms.
 const MAX_QUICK_REBUILD_COUNT: usize = 256;
+/// A short merge has at most this many times the work of a quick one.
+const SHORT_MERGE_FACTOR: usize = 8;
+
+/// The result of [`ClusterState::estimate_merge`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MergeDuration {
+    /// Under 5 ms.
+    Quick,
+    /// Under 40 ms, as for a few concurrent changes or a layout.
+    Short,
+    /// Anything longer.
+    Long,
+}
 
 /// Verified changes and the records that result from them. A clone shares the history.
 ///
@@ -235,15 +248,34 @@ impl ClusterState {
         outcome
     }
 
-    /// Returns whether a merge of `changes` is expected to take under 5 ms.
-    pub fn is_merge_quick(&self, changes: &[SignedChange]) -> bool {
+    /// Estimates the duration of a merge of `changes`. Those that this state has cost only a hash.
+    pub fn estimate_merge(&self, changes: &[SignedChange]) -> MergeDuration {
+        let total_bytes: usize = changes.iter().map(|signed| signed.body.len()).sum();
         // A decision on an omitted change derives all records again, and so does each branch of a fork.
         let may_rebuild =
             !self.records.omitted_changes.is_empty() || self.get_log_heads().len() > 1;
-        let signature_count: usize = changes.iter().map(|signed| signed.approvals.len() + 1).sum();
-        signature_count <= MAX_QUICK_SIGNATURE_COUNT
-            && changes.iter().map(|signed| signed.body.len()).sum::<usize>() <= MAX_QUICK_BYTES
-            && !(may_rebuild && self.changes.len() > MAX_QUICK_REBUILD_COUNT)
+        if total_bytes > SHORT_MERGE_FACTOR * MAX_QUICK_BYTES
+            || changes.len() > SHORT_MERGE_FACTOR * MAX_QUICK_SIGNATURE_COUNT
+        {
+            return MergeDuration::Long;
+        }
+        let (mut signature_count, mut byte_count) = (0, 0);
+        for signed in changes {
+            let digest = signed.compute_digest();
+            if !self.changes.contains_key(&digest) && self.get_log_entry(&digest).is_none() {
+                signature_count += signed.approvals.len() + 1;
+                byte_count += signed.body.len();
+            }
+        }
+        let rebuild_count = if may_rebuild { self.changes.len() } else { 0 };
+        let factor = (signature_count.div_ceil(MAX_QUICK_SIGNATURE_COUNT))
+            .max(byte_count.div_ceil(MAX_QUICK_BYTES))
+            .max(rebuild_count.div_ceil(MAX_QUICK_REBUILD_COUNT));
+        match factor {
+            ..=1 => MergeDuration::Quick,
+            2..=SHORT_MERGE_FACTOR => MergeDuration::Short,
+            _ => MergeDuration::Long,
+        }
     }
 
     /// Exchanges everything but the local records and the uncommitted changes of peers with `other`.
