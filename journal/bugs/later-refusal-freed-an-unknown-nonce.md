@@ -12,7 +12,7 @@
 - A call decided that its transmission was the only one before a concurrent repetition sent another. Now the history marks the second transmission, and the first call reads that mark when it records its outcome. Test: `test_refusal_after_a_concurrent_transmission_frees_no_nonce`.
 - The fact does not outlast a restart: `repetition` omits a transmission that a kill left unanswered. Now only the process that set the flag trusts it. So a repetition that is refused after a restart keeps its nonce, and blocks the account until it is accepted or cancelled. Test: `test_refusal_of_a_repetition_after_a_restart_frees_no_nonce`.
 
-**Open.** The repetition of a refused cancellation gets `nonce_taken`; a new call works. A fix would let a repetition replace another call's payment, which needs its own argument. `test_repetition_of_a_refused_cancellation_is_sent` is expected to fail.
+**Replaced** by [one invariant](nonce-of-a-sent-transaction-was-reused.md), after two more orders.
 
 **Cost.** If the node permanently refuses a transaction after an unknown outcome, later calls get `nonce_blocked` until it is cancelled.
 

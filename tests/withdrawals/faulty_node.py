@@ -1,6 +1,7 @@
 """A proxy in front of anvil that lags and loses messages, and a gateway that can be restarted."""
 
 import contextlib
+import functools
 import http.client
 import json
 import subprocess
@@ -38,6 +39,8 @@ class FaultyNode:
     lag_s: float = 0
     # By method, the fault of its next call.
     faults: dict[str, Fault] = field(default_factory=dict)
+    # By method, the fault of all its calls. It also takes the call.
+    handlers: dict[str, Callable[..., Json | int]] = field(default_factory=dict)
     # The signed transactions whose every send gets `INTERNAL_ERROR`.
     failing_transactions: set[str] = field(default_factory=set)
     acceptance_times: list[float] = field(default_factory=list)
@@ -65,6 +68,8 @@ class FaultyNode:
             def do_POST(self) -> None:
                 call = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
                 fault = node.faults.pop(call["method"], lambda forward_call: forward_call())
+                if call["method"] in node.handlers:
+                    fault = functools.partial(node.handlers[call["method"]], call)
                 if (answer := fault(lambda: node.forward_call(call))) is not None:
                     status = answer if isinstance(answer, int) else 200
                     body = json.dumps(answer).encode() if status == 200 else b""

@@ -1,113 +1,20 @@
 """A caller that follows the gateway's reference pays each withdrawal exactly once."""
 
-import contextlib
 import itertools
 import random
-import secrets
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 
-import chains
 import pytest
 import requests
 from chains import ETHER
-from custodian import Cosigner, format_rule
-from faulty_node import (
-    INTERNAL_ERROR,
-    TOKEN,
-    FaultyNode,
-    RestartableGateway,
-    lose_request,
-    lose_response,
-)
+from faulty_node import INTERNAL_ERROR, FaultyNode, lose_request, lose_response
+from gateway_service import HIGH_FEES, LOOKUP, SEND
 from local_cluster import TIMEOUT_S
-from processes import NAMESPACE, start_anvil, wait_until
-from web3 import Web3
+from processes import start_anvil, wait_until
 
-SEND, LOOKUP = "eth_sendRawTransaction", "eth_getTransactionByHash"
 STEPS = ["eth_chainId", "eth_estimateGas", "eth_getBlockByNumber", "eth_getTransactionCount", SEND]
-HIGH_FEES = {"maxFeePerGas": hex(10**11), "maxPriorityFeePerGas": hex(10**10)}
-
-
-@dataclass
-class Service:
-    chain: Web3
-    node: FaultyNode
-    cosigner: Cosigner
-    gateway: RestartableGateway
-    sender: str
-
-    def build_withdrawal(self, value=ETHER, **fields):
-        recipient = Web3.to_checksum_address(secrets.token_bytes(20))
-        return {"from": self.sender, "to": recipient, "value": hex(value)} | fields
-
-    def send_transaction(self, fields):
-        return self.gateway.call_method("eth_sendTransaction", fields)
-
-    def expect_error(self, fields, code, name):
-        """Return the error's data."""
-        answer = self.send_transaction(fields)
-        assert "error" in answer
-        assert (answer["error"]["code"], answer["error"]["data"].get("code")) == (code, name)
-        return answer["error"]["data"]
-
-    def withdraw_with_retries(self, fields):
-        """Follow the reference, and return the hash. Only regular stops end the gateway."""
-        request, deadline = fields, time.monotonic() + 2 * TIMEOUT_S
-        while time.monotonic() < deadline:
-            with contextlib.suppress(requests.ConnectionError):
-                answer = self.send_transaction(request)
-                if "result" in answer:
-                    return answer["result"]
-                data = answer["error"].get("data", {})
-                if data.get("code") == "nonce_taken":
-                    self.chain.eth.wait_for_transaction_receipt(data["taken_by"])
-                    request = fields
-                else:
-                    assert answer["error"]["code"] == -32002, answer
-                    request = data.get("transaction", request)
-            time.sleep(0.1)
-        pytest.fail(f"the withdrawal {fields} did not succeed")
-
-    def send_with_unknown_outcome(self, fields):
-        """Return the data of the error. The node has the transaction."""
-        self.node.faults = {SEND: lose_response, LOOKUP: lose_request}
-        return self.expect_error(fields, -32002, "outcome_unknown")
-
-    def restart_gateway(self):
-        self.gateway.process.kill()
-        self.gateway.start_process()
-
-    def stop_mining(self):
-        self.chain.provider.make_request("evm_setAutomine", [False])
-
-    def assert_paid_once(self, withdrawals, hashes):
-        self.chain.provider.make_request("evm_mine", [])
-        for fields, transaction_hash in zip(withdrawals, hashes, strict=True):
-            assert self.chain.eth.get_balance(fields["to"]) == int(fields["value"], 16)
-            assert self.chain.eth.get_transaction_receipt(transaction_hash)["to"] == fields["to"]
-
-
-@pytest.fixture
-def service(request, custodian, sender, tmp_path):
-    """The parameter is the gateway's timeout in seconds."""
-    approval = {"threshold": 1, "above": "5"}
-    rule = format_rule("ether", chain=chains.ETHEREUM_CHAIN, any_recipient=True, approval=approval)
-    (tmp_path / "token").write_text(TOKEN)
-    with contextlib.ExitStack() as stack:
-        chain = stack.enter_context(start_anvil())
-        chain.provider.make_request("anvil_setBalance", [sender, hex(10_000 * ETHER)])
-        node = FaultyNode(chain.provider.endpoint_uri)
-        cosigner = stack.enter_context(custodian.start_cosigner(rule, can_lose_power=True))
-        options = ["--namespace", NAMESPACE, "--ethereum-account", custodian.ecdsa_key.key_id]
-        options += ["--ethereum-rpc", stack.enter_context(node.serve_calls())]
-        options += ["--cosigner-url", cosigner.url, "--token-file", tmp_path / "token"]
-        options += ["--timeout", getattr(request, "param", TIMEOUT_S)]
-        gateway = RestartableGateway(options, custodian.cluster.get_environment(), stack)
-        gateway.start_process()
-        yield Service(chain, node, cosigner, gateway, sender)
 
 
 @pytest.mark.parametrize("seed", [1, 2])
@@ -501,12 +408,154 @@ def test_node_error_with_a_string_as_data_keeps_the_repetition(service):
     assert error_data["transaction"] == data["transaction"]
 
 
+def test_restart_with_a_lagging_count_reuses_no_nonce(service):
+    service.stop_mining()
+    service.node.lag_s = 3600
+    withdrawals = [service.build_withdrawal(), service.build_withdrawal(**HIGH_FEES)]
+    hashes = [service.withdraw_with_retries(withdrawals[0])]
+    service.restart_gateway(keeps_history=True)
+    hashes.append(service.withdraw_with_retries(withdrawals[1]))
+    service.assert_paid_once(withdrawals, hashes)
+
+
+@pytest.mark.parametrize("keeps_history", [False, True])
+def test_refused_fee_increase_after_a_restart_frees_no_nonce(service, keeps_history):
+    service.node.faults[SEND] = lose_request
+    withdrawal = service.build_withdrawal()
+    data = service.expect_error(withdrawal, -32002, "outcome_unknown")
+    service.restart_gateway(keeps_history)
+    service.node.faults[SEND] = lambda _: 429
+    increase = withdrawal | {"nonce": 0} if keeps_history else data["transaction"]
+    service.expect_error(increase | HIGH_FEES, -32002, "unavailable")
+    assert_nonce_is_reserved(service, withdrawal, data["transaction_id"])
+
+
+def test_refusals_before_and_after_an_unknown_fee_increase_free_no_nonce(service):
+    withdrawal, hashes = service.build_withdrawal(nonce=0), []
+
+    def refuse_after_increases(_forward_call):
+        service.node.faults[SEND] = lose_request
+        data = service.expect_error(withdrawal | HIGH_FEES, -32002, "outcome_unknown")
+        hashes.append(data["transaction_id"])
+        service.node.faults[SEND] = lambda _: 429
+        fees = {name: hex(2 * int(fee, 16)) for name, fee in HIGH_FEES.items()}
+        service.expect_error(withdrawal | fees, -32002, "unavailable")
+        return 429
+
+    service.node.faults[SEND] = refuse_after_increases
+    service.expect_error(withdrawal, -32002, "unavailable")
+    assert_nonce_is_reserved(service, withdrawal, hashes[0])
+
+
+def test_refusal_after_a_restart_with_the_history_blocks_no_payment(service):
+    fields = service.build_withdrawal(maxFeePerGas="0x1", gas=hex(21_000))
+    data = service.expect_error(fields, -32000, "node_refused")
+    service.restart_gateway(keeps_history=True)
+    service.expect_error(data["transaction"], -32000, "node_refused")
+    withdrawal = service.build_withdrawal()
+    service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+
+
+@pytest.mark.parametrize("has_other_payment", [False, True])
+def test_new_call_after_a_kill_and_an_empty_lookup_pays_once(service, has_other_payment):
+    service.node.faults[SEND] = lambda _: service.gateway.process.kill()
+    withdrawal = service.build_withdrawal()
+    with pytest.raises(requests.ConnectionError):
+        service.send_transaction(withdrawal)
+    service.restart_gateway(keeps_history=True)
+    assert service.chain.eth.get_transaction_count(service.sender, "pending") == 0
+    if has_other_payment:
+        service.withdraw_with_retries(service.build_withdrawal())
+        service.restart_gateway(keeps_history=True)
+    data = service.expect_error(withdrawal, -32000, "nonce_used")
+    service.send_transaction(data["transaction"])
+    service.assert_paid_once([withdrawal], [data["transaction_id"]])
+    # The next equal call is another withdrawal.
+    service.withdraw_with_retries(withdrawal)
+    service.chain.provider.make_request("evm_mine", [])
+    assert service.chain.eth.get_balance(withdrawal["to"]) == 2 * ETHER
+
+
+def test_history_is_not_sent_to_another_chain_with_the_same_id(service):
+    old_withdrawal = service.build_withdrawal()
+    service.withdraw_with_retries(old_withdrawal)
+    with start_anvil() as service.chain:
+        service.chain.provider.make_request("anvil_setBalance", [service.sender, hex(9 * ETHER)])
+        service.node.chain_url = service.chain.provider.endpoint_uri
+        service.restart_gateway(keeps_history=True)
+        withdrawal = service.build_withdrawal()
+        service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+        assert service.chain.eth.get_balance(old_withdrawal["to"]) == 0
+
+
+def test_history_is_not_sent_to_another_node_but_keeps_its_nonces(service):
+    service.stop_mining()
+    withdrawals = [service.build_withdrawal() for _ in range(2)]
+    hashes = [service.withdraw_with_retries(withdrawals[0])]
+    signed = service.chain.eth.get_raw_transaction(hashes[0])
+    service.chain.provider.make_request("anvil_dropAllTransactions", [])
+    options = service.gateway.options
+    with FaultyNode(service.node.chain_url, lag_s=3600).serve_calls() as url:
+        options[options.index("--ethereum-rpc") + 1] = url
+        service.restart_gateway(keeps_history=True)
+        assert service.expect_error(withdrawals[1], -32002, "nonce_blocked")["blocking_nonce"] == 0
+        assert "result" in service.gateway.call_method(SEND, signed.to_0x_hex())
+        hashes.append(service.withdraw_with_retries(withdrawals[1]))
+    service.assert_paid_once(withdrawals, hashes)
+
+
+@pytest.mark.parametrize("service", [3], indirect=True)
+@pytest.mark.parametrize("is_delivered", [False, True])
+def test_permanent_internal_error_blocks_other_payments_only_for_the_timeout(service, is_delivered):
+    service.stop_mining()
+    service.node.faults[SEND] = lambda _: INTERNAL_ERROR
+    failed, withdrawal = service.build_withdrawal(**HIGH_FEES), service.build_withdrawal()
+    data = service.expect_error(failed, -32002, "outcome_unknown")
+    service.node.failing_transactions.add(data["signed"])
+    transaction_hash = service.withdraw_with_retries(withdrawal)
+    if is_delivered:
+        service.chain.eth.send_raw_transaction(data["signed"])
+    service.chain.provider.make_request("evm_mine", [])
+    failed_hash = service.send_transaction(data["transaction"]).get("result")
+    if not is_delivered:
+        service.expect_error(data["transaction"], -32000, "nonce_taken")
+        failed_hash = service.withdraw_with_retries(failed)
+    service.assert_paid_once([withdrawal, failed], [transaction_hash, failed_hash])
+
+
+def test_repetition_of_a_refused_cancellation_is_sent(service):
+    service.node.faults[SEND] = lose_request
+    service.expect_error(service.build_withdrawal(), -32002, "outcome_unknown")
+    service.node.faults[SEND] = lambda _: 429
+    cancellation = service.build_withdrawal(0, to=service.sender, nonce=0, **HIGH_FEES)
+    data = service.expect_error(cancellation, -32002, "unavailable")
+    assert service.send_transaction(data["transaction"]).get("result") == data["transaction_id"]
+
+
+def test_repetition_of_a_cancellation_cancels_no_later_payment(service):
+    service.stop_mining()
+    cancellation = service.build_withdrawal(0, to=service.sender, nonce=0, **HIGH_FEES)
+    repetitions = []
+
+    def refuse_after_cancellation(_forward_call):
+        service.node.faults[SEND] = lambda _: 429
+        repetitions.append(service.expect_error(cancellation, -32002, "unavailable")["transaction"])
+        return 429
+
+    service.node.faults[SEND] = refuse_after_cancellation
+    service.expect_error(service.build_withdrawal(nonce=0), -32002, "unavailable")
+    withdrawal = service.build_withdrawal()
+    transaction_hash = service.withdraw_with_retries(withdrawal)
+    service.expect_error(repetitions[0], -32000, "nonce_taken")
+    service.assert_paid_once([withdrawal], [transaction_hash])
+
+
 class KnownIssueError(Exception):
     """The failure of an expected-failure test, which no failure of its setup raises."""
 
 
 @pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
-def test_restart_with_a_lagging_count_reuses_no_nonce(service):
+def test_restart_without_the_history_reuses_no_nonce(service):
     service.stop_mining()
     service.node.lag_s = 3600
     first_hash = service.withdraw_with_retries(service.build_withdrawal())
@@ -515,26 +564,3 @@ def test_restart_with_a_lagging_count_reuses_no_nonce(service):
     service.chain.provider.make_request("evm_mine", [])
     if not service.chain.provider.make_request(LOOKUP, [first_hash])["result"]:
         raise KnownIssueError("the second payment has replaced the acknowledged first one")
-
-
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
-def test_permanent_internal_error_blocks_no_other_payment(service):
-    service.node.faults[SEND] = lambda _: INTERNAL_ERROR
-    data = service.send_transaction(service.build_withdrawal())["error"]["data"]
-    service.node.failing_transactions.add(data["signed"])
-    if "error" in (answer := service.send_transaction(service.build_withdrawal())):
-        assert answer["error"]["data"]["blocked_by"] == data["transaction_id"]
-        raise KnownIssueError("the payment waits for the cancellation of the failed one")
-
-
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
-def test_repetition_of_a_refused_cancellation_is_sent(service):
-    service.node.faults[SEND] = lose_request
-    service.expect_error(service.build_withdrawal(), -32002, "outcome_unknown")
-    service.node.faults[SEND] = lambda _: 429
-    cancellation = service.build_withdrawal(0, to=service.sender, nonce=0, **HIGH_FEES)
-    data = service.expect_error(cancellation, -32002, "unavailable")
-    if "error" in (answer := service.send_transaction(data["transaction"])):
-        assert answer["error"]["data"]["code"] == "nonce_taken"
-        assert "result" in service.send_transaction(cancellation)
-        raise KnownIssueError("only a new call cancels the payment")

@@ -18,7 +18,7 @@ mod server;
 mod token_api;
 
 pub use access_key::{AccessKey, AccessKeyError};
-pub use ethereum_rpc::EthereumRpc;
+pub use ethereum_rpc::{EthereumRpc, HistoryFile};
 pub use namespace_guard::lacks_read_permission;
 pub use public_key::encode_public_key;
 pub use server::Gateway;

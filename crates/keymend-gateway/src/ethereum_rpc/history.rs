@@ -1,35 +1,42 @@
-//! The transactions that the gateway has signed and sent for one account, by nonce.
+//! The transactions of one account that a chain can still mine, by nonce.
+//!
+//! The invariant: a nonce is free only if the node has refused every transmission of every
+//! transaction with that nonce. A transmission counts from before its start.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
+use serde::{Deserialize, Serialize};
 
 /// Past either bound, the lowest nonce is forgotten.
-const MAX_ENTRY_COUNT: usize = 10_000;
+const MAX_NONCE_COUNT: usize = 10_000;
 const MAX_SIGNED_BYTES: usize = 16 << 20;
 /// How long a pending count outweighs a lower one, which a lagging replica of the node can report.
 const COUNT_LIFETIME: Duration = Duration::from_secs(60);
 
 /// Identifies one `eth_sendTransaction` across its repetitions. Equal fields do not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct CallId(pub(super) [u8; 16]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct CallId {
+    random_bytes: [u8; 16],
+    /// Whether the caller chose the nonce, so that the call can be another's fee increase.
+    pub(super) has_own_nonce: bool,
+    is_cancellation: bool,
+}
 
 impl CallId {
     pub(super) fn generate_id(has_own_nonce: bool) -> Self {
-        let mut bytes: [u8; 16] = rand::random();
-        bytes[0] = has_own_nonce.into();
-        Self(bytes)
+        Self { random_bytes: rand::random(), has_own_nonce, is_cancellation: false }
     }
 
-    /// Returns whether the caller chose the nonce, so that the call can be another's fee increase.
-    pub(super) fn has_own_nonce(self) -> bool {
-        self.0[0] != 0
+    /// Returns the ID of the calls that cancel this one. Their repetitions cancel no other call.
+    pub(super) fn get_cancellation_id(self) -> Self {
+        Self { has_own_nonce: true, is_cancellation: true, ..self }
     }
 }
 
 /// A signed transaction, and the call that it pays.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Payment {
     pub(super) call_id: CallId,
     /// The hash of the unsigned transaction.
@@ -47,7 +54,7 @@ impl Payment {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Status {
     /// The node may have the transaction.
     Unknown,
@@ -56,29 +63,58 @@ pub(super) enum Status {
     Acknowledged,
 }
 
-#[derive(Clone, Debug)]
+/// What the caller knows of a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum CallerState {
+    /// Its call is open, or has ended in a kill or a disconnect.
+    Unanswered,
+    /// The gateway has resent an unanswered payment, which its caller's lookup can have missed.
+    Orphaned,
+    Answered,
+}
+
+/// The history file stores this encoding, so a change needs a new format of that file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub(super) payment: Payment,
     pub(super) status: Status,
-    pub(super) sent_at: Instant,
-    /// Whether the node has not accepted the last resend.
-    pub(super) is_blocking: bool,
-    /// Whether a second call has sent the payment, so that a refusal of the first proves nothing.
-    is_retransmitted: bool,
-    /// The entry that has the nonce again if the node refuses this one.
-    replaced: Option<Box<Entry>>,
+    pub(super) caller_state: CallerState,
+    /// The transmissions that the node has not refused. The entry is removed at 0.
+    transmission_count: u64,
+    /// The hash of the node's address at the last transmission by a call.
+    pub(super) node_hash: B256,
+    /// `None` if this process has not sent the payment.
+    #[serde(skip)]
+    pub(super) sent_at: Option<Instant>,
+    /// The time of the first of the consecutive resends that the node has not accepted.
+    #[serde(skip)]
+    pub(super) blocking_since: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct History {
-    entries: BTreeMap<u64, Entry>,
+    /// No list is empty. Its last entry owns the nonce, and replaces the others.
+    entries: BTreeMap<u64, Vec<Entry>>,
     signed_bytes: usize,
     max_count: Option<(u64, Instant)>,
 }
 
 impl History {
-    pub(super) fn get_entry(&self, nonce: u64) -> Option<&Entry> {
-        self.entries.get(&nonce)
+    pub(super) fn from_entries(entries: BTreeMap<u64, Vec<Entry>>) -> Self {
+        let signed_bytes = entries.values().map(|list| count_signed_bytes(list)).sum();
+        Self { entries, signed_bytes, max_count: None }
+    }
+
+    pub(super) fn get_entries(&self, nonce: u64) -> &[Entry] {
+        self.entries.get(&nonce).map_or(&[], Vec::as_slice)
+    }
+
+    pub(super) fn get_owner(&self, nonce: u64) -> Option<Entry> {
+        self.get_entries(nonce).last().cloned()
+    }
+
+    pub(super) fn get_lowest_nonce(&self) -> Option<u64> {
+        self.entries.keys().next().copied()
     }
 
     /// Records the node's pending count, and returns the highest recent one.
@@ -95,81 +131,86 @@ impl History {
         self.entries.range(start..end).next().map_or(end, |(nonce, _)| *nonce)
     }
 
-    /// Gives `nonce` to `payment`. This must precede its first transmission.
-    pub(super) fn insert_payment(&mut self, nonce: u64, payment: Payment) {
-        let replaced = self.remove_entry(nonce).map(|entry| match entry.replaced {
-            Some(accepted) => accepted,
-            None => Box::new(entry),
-        });
-        while (self.entries.len() >= MAX_ENTRY_COUNT || self.signed_bytes > MAX_SIGNED_BYTES)
-            && let Some(&lowest_nonce) = self.entries.keys().next()
-        {
-            self.remove_entry(lowest_nonce);
-        }
-        let entry = Entry {
-            payment,
+    /// Counts a transmission of `payment`, which then owns `nonce`.
+    pub(super) fn start_transmission(&mut self, nonce: u64, payment: &Payment, node_hash: B256) {
+        let mut entry = self.remove_entry(nonce, payment).unwrap_or_else(|| Entry {
+            payment: payment.clone(),
             status: Status::Unknown,
-            sent_at: Instant::now(),
-            is_blocking: false,
-            is_retransmitted: false,
-            replaced,
-        };
-        self.insert_entry(nonce, entry);
-    }
-
-    /// Records a transmission of `payment`. A status never decreases.
-    pub(super) fn raise_status(&mut self, nonce: u64, payment: &Payment, status: Status) {
-        if let Some(entry) = self.find_entry(nonce, payment) {
-            (entry.status, entry.sent_at) = (entry.status.max(status), Instant::now());
-            entry.is_blocking = false;
-            entry.replaced.take_if(|_| status > Status::Unknown);
-        }
-    }
-
-    pub(super) fn mark_blocking(&mut self, nonce: u64, payment: &Payment) {
-        if let Some(entry) = self.find_entry(nonce, payment) {
-            entry.is_blocking = true;
-        }
-    }
-
-    pub(super) fn mark_retransmitted(&mut self, nonce: u64, payment: &Payment) {
-        if let Some(entry) = self.find_entry(nonce, payment) {
-            entry.is_retransmitted = true;
-        }
-    }
-
-    pub(super) fn is_retransmitted(&mut self, nonce: u64, payment: &Payment) -> bool {
-        self.find_entry(nonce, payment).is_some_and(|entry| entry.is_retransmitted)
-    }
-
-    /// Records that a call returns the hash of the accepted payment, without a transmission.
-    pub(super) fn acknowledge_payment(&mut self, nonce: u64, payment: &Payment) {
-        if let Some(entry) = self.find_entry(nonce, payment) {
-            entry.status = Status::Acknowledged;
-        }
-    }
-
-    /// Takes `nonce` from `payment`, unless the node has ever accepted that.
-    pub(super) fn release_nonce(&mut self, nonce: u64, payment: &Payment) {
-        if self.find_entry(nonce, payment).is_some_and(|entry| entry.status == Status::Unknown)
-            && let Some(replaced) = self.remove_entry(nonce).and_then(|entry| entry.replaced)
+            caller_state: CallerState::Unanswered,
+            transmission_count: 0,
+            node_hash,
+            sent_at: None,
+            blocking_since: None,
+        });
+        entry.transmission_count += 1;
+        (entry.node_hash, entry.sent_at) = (node_hash, Some(Instant::now()));
+        while (self.entries.len() >= MAX_NONCE_COUNT || self.signed_bytes > MAX_SIGNED_BYTES)
+            && self.get_lowest_nonce() != Some(nonce)
+            && let Some((_, list)) = self.entries.pop_first()
         {
-            self.insert_entry(nonce, *replaced);
+            self.signed_bytes -= count_signed_bytes(&list);
         }
+        self.signed_bytes += payment.signed.len();
+        self.entries.entry(nonce).or_default().push(entry);
+    }
+
+    /// Counts a transmission by a gateway with another history. An owner of `nonce` stays its owner.
+    pub(super) fn import_payment(&mut self, nonce: u64, payment: &Payment, node_hash: B256) {
+        if self.find_entry(nonce, payment).is_none() {
+            self.start_transmission(nonce, payment, node_hash);
+            self.update_entry(nonce, payment, |entry| entry.caller_state = CallerState::Answered);
+            self.entries.entry(nonce).or_default().rotate_right(1);
+        }
+    }
+
+    /// Ends a transmission that cannot take effect. Returns whether `payment` has no other.
+    pub(super) fn record_refusal(&mut self, nonce: u64, payment: &Payment) -> bool {
+        let Some(entry) = self.find_entry(nonce, payment) else { return false };
+        entry.transmission_count -= 1;
+        entry.transmission_count == 0 && self.remove_entry(nonce, payment).is_some()
+    }
+
+    /// Records that the node has a transaction with `nonce`. A status never decreases.
+    pub(super) fn raise_status(&mut self, nonce: u64, payment: &Payment, status: Status) {
+        self.update_entry(nonce, payment, |entry| {
+            entry.status = entry.status.max(status);
+            (entry.sent_at, entry.blocking_since) = (Some(Instant::now()), None);
+        });
+    }
+
+    pub(super) fn update_entry(
+        &mut self,
+        nonce: u64,
+        payment: &Payment,
+        update: impl FnOnce(&mut Entry),
+    ) {
+        self.find_entry(nonce, payment).map(update);
+    }
+
+    /// Returns an orphaned payment with `effect_hash`, and its nonce.
+    pub(super) fn find_orphan(&self, effect_hash: B256) -> Option<(u64, Payment)> {
+        self.entries.iter().find_map(|(nonce, list)| {
+            let mut orphans = list.iter().filter(|e| e.caller_state == CallerState::Orphaned);
+            let orphan = orphans.find(|entry| entry.payment.effect_hash == effect_hash)?;
+            Some((*nonce, orphan.payment.clone()))
+        })
     }
 
     fn find_entry(&mut self, nonce: u64, payment: &Payment) -> Option<&mut Entry> {
-        self.entries.get_mut(&nonce).filter(|entry| entry.payment.signed == payment.signed)
+        self.entries.get_mut(&nonce)?.iter_mut().find(|e| e.payment.signed == payment.signed)
     }
 
-    fn insert_entry(&mut self, nonce: u64, entry: Entry) {
-        self.signed_bytes += entry.payment.signed.len();
-        self.entries.insert(nonce, entry);
-    }
-
-    fn remove_entry(&mut self, nonce: u64) -> Option<Entry> {
-        let entry = self.entries.remove(&nonce)?;
-        self.signed_bytes -= entry.payment.signed.len();
+    fn remove_entry(&mut self, nonce: u64, payment: &Payment) -> Option<Entry> {
+        let list = self.entries.get_mut(&nonce)?;
+        let entry = list.remove(list.iter().position(|e| e.payment.signed == payment.signed)?);
+        if list.is_empty() {
+            self.entries.remove(&nonce);
+        }
+        self.signed_bytes -= payment.signed.len();
         Some(entry)
     }
+}
+
+fn count_signed_bytes(entries: &[Entry]) -> usize {
+    entries.iter().map(|entry| entry.payment.signed.len()).sum()
 }

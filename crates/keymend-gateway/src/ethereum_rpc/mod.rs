@@ -3,6 +3,7 @@
 mod call;
 mod error;
 mod history;
+mod history_file;
 mod node;
 mod signer;
 
@@ -16,6 +17,7 @@ use error::{
     run_until_stopped,
 };
 use futures_util::future::join_all;
+pub use history_file::HistoryFile;
 use keymend_api::quote_value;
 use keymend_client::Namespace;
 use keymend_http::StopToken;
@@ -58,6 +60,7 @@ const FORWARDED_PREFIXES: [&str; 18] = [
 #[derive(Clone, Debug)]
 pub struct EthereumRpc {
     node: Option<EthereumNode>,
+    history_file: HistoryFile,
     /// An element is empty until its key has been read.
     signers: Arc<[OnceLock<Arc<Signer>>]>,
 }
@@ -70,9 +73,9 @@ struct BatchLimits {
 
 impl EthereumRpc {
     /// Without `node`, a transaction must be complete, and is only signed.
-    pub fn new(node: Option<Endpoint>, account_count: usize) -> Self {
+    pub fn new(node: Option<Endpoint>, history_file: HistoryFile, account_count: usize) -> Self {
         let signers = vec![OnceLock::new(); account_count].into();
-        Self { node: node.map(EthereumNode), signers }
+        Self { node: node.map(EthereumNode), history_file, signers }
     }
 
     /// Sets the account at `index` to an `ecdsa-secp256k1` account of `namespace`.
@@ -87,8 +90,8 @@ impl EthereumRpc {
         let address = derive_address(&wallet.fetch_account_key(account.clone()).await?)?;
         // An address that is listed twice must have one history.
         let signer = self.find_signer(address);
-        self.signers[index]
-            .get_or_init(|| signer.unwrap_or_else(|_| Arc::new(Signer::new(address, account))));
+        let create_signer = |_| Arc::new(Signer::new(address, account, self.history_file.clone()));
+        self.signers[index].get_or_init(|| signer.unwrap_or_else(create_signer));
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alloy_primitives::{Address, B256, U256};
+use alloy_primitives::{Address, B256, U256, keccak256};
 use keymend_wallet::Endpoint;
 use keymend_wallet::ethereum::{EthereumRequest, Quantity};
 use serde::Deserialize;
@@ -27,7 +27,7 @@ pub(super) enum Outcome {
     },
     /// A transaction has the nonce, and the node does not report it as this one.
     NonceUsed(RpcError),
-    /// The node has refused every transmission of this transaction.
+    /// This transmission cannot take effect. An earlier one still can.
     Refused(RpcError),
     Unknown(String),
 }
@@ -67,9 +67,7 @@ impl EthereumNode {
     }
 
     /// Sends `payment`. After any error, it asks whether the node has the transaction nonetheless.
-    ///
-    /// Without `is_new`, an earlier transmission can still arrive, which no refusal rules out.
-    pub(super) async fn send_payment(&self, payment: &Payment, is_new: bool) -> Outcome {
+    pub(super) async fn send_payment(&self, payment: &Payment) -> Outcome {
         let error = match self.call_method("eth_sendRawTransaction", json!([payment.signed])).await
         {
             Ok(Value::String(_)) => return Outcome::Accepted { is_new: true },
@@ -83,8 +81,7 @@ impl EthereumNode {
             Err(error) => Outcome::Unknown(error.get_message().into()),
             Ok(false) if may_have_transaction => Outcome::Unknown(error.get_message().into()),
             Ok(false) if error.mentions_any(&USED_NONCE_PHRASES) => Outcome::NonceUsed(error),
-            Ok(false) if is_new => Outcome::Refused(error),
-            Ok(false) => Outcome::Unknown(error.get_message().into()),
+            Ok(false) => Outcome::Refused(error.into_refusal()),
         }
     }
 
@@ -107,8 +104,9 @@ impl EthereumNode {
         Ok(self.fetch_quantity("eth_getTransactionCount", params).await?.0.saturating_to())
     }
 
-    /// Sets the missing fields of `request`, except its nonce. Its chain must be the node's.
-    pub(super) async fn fill_request(&self, request: &mut EthereumRequest) -> Result<()> {
+    /// Sets the missing fields of `request`, except its nonce. Its chain must be the node's,
+    /// whose ID this returns.
+    pub(super) async fn fill_request(&self, request: &mut EthereumRequest) -> Result<U256> {
         let chain_id = self.fetch_quantity("eth_chainId", json!([])).await?;
         let Quantity(requested_id) = *request.chain_id.get_or_insert(chain_id);
         if requested_id != chain_id.0 {
@@ -135,7 +133,7 @@ impl EthereumNode {
             if request.gas_price.is_none() {
                 request.gas_price = Some(self.fetch_quantity("eth_gasPrice", json!([])).await?);
             }
-            return Ok(());
+            return Ok(requested_id);
         }
         let priority_fee = match request.max_priority_fee_per_gas {
             Some(fee) => fee.0,
@@ -150,7 +148,18 @@ impl EthereumNode {
             let max_fee = base_fee.saturating_mul(U256::from(2)).saturating_add(priority_fee);
             request.max_fee_per_gas = Some(Quantity(max_fee));
         }
-        Ok(())
+        Ok(requested_id)
+    }
+
+    /// Returns `None` after any failure, since some nodes do not serve that block.
+    pub(super) async fn fetch_genesis_hash(&self) -> Option<B256> {
+        let block = self.call_method("eth_getBlockByNumber", json!(["0x0", false])).await.ok()?;
+        block["hash"].as_str()?.parse().ok()
+    }
+
+    /// Identifies the node by its address, without a path or credentials.
+    pub(super) fn compute_hash(&self) -> B256 {
+        keccak256(self.0.to_string())
     }
 
     /// Returns `None` on a chain without EIP-1559.

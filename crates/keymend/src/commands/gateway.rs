@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt, stream};
 use keymend_client::Client;
-use keymend_gateway::{AccessKey, EthereumRpc, Gateway, TokenApi};
+use keymend_gateway::{AccessKey, EthereumRpc, Gateway, HistoryFile, TokenApi};
 use keymend_http::bind_listener;
 use keymend_protocol::Namespace;
 use keymend_wallet::{Endpoint, Wallet};
@@ -23,6 +23,7 @@ use super::transaction::{AccountReference, convert_wallet_error};
 use crate::context::Context;
 use crate::output::print_diagnostic;
 
+const DEFAULT_HISTORY_FILE: &str = "gateway-history.sqlite";
 const MAX_CONCURRENT_READ_COUNT: usize = 256;
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -51,6 +52,10 @@ pub struct Arguments {
     /// The Ethereum node that completes and receives transactions, and answers all other methods
     #[arg(long, value_name = "URL", env = "KEYMEND_ETHEREUM_RPC", hide_env_values = true)]
     ethereum_rpc: Option<String>,
+    /// Records the transactions that /ethereum sends, so that no restart reuses their nonces
+    /// [default: gateway-history.sqlite beside the cluster file]
+    #[arg(long, value_name = "FILE", requires = "token_file")]
+    history_file: Option<PathBuf>,
     /// The namespace of the keys that the gateway creates, lists and uses
     #[arg(long, default_value = DEFAULT_NAMESPACE)]
     namespace: Namespace,
@@ -131,10 +136,11 @@ impl Arguments {
     ) -> Result<Option<(TokenApi, UnreadAccounts)>> {
         let Some(path) = &self.token_file else { return Ok(None) };
         let token = read_secret("--token-file", path)?;
+        let history_file = self.open_history_file(context)?;
         // The parser of arguments would quote the URL, which can contain an API key.
         let node = self.ethereum_rpc.map(|url| url.parse()).transpose();
         let node = node.map_err(anyhow::Error::msg).context("--ethereum-rpc")?;
-        let rpc = EthereumRpc::new(node, self.ethereum_account.len());
+        let rpc = EthereumRpc::new(node, history_file, self.ethereum_account.len());
         let wallet = Wallet::new(client.clone(), self.cosigner_url);
         let api = TokenApi::new(&token, wallet.clone(), rpc.clone());
         let api = api.with_context(|| format!("--token-file {path:?}"))?;
@@ -148,6 +154,25 @@ impl Arguments {
             print_diagnostic(format_args!("warning: {error:#}; the gateway keeps trying"));
         }
         Ok(Some((api, accounts)))
+    }
+
+    fn open_history_file(&self, context: &Context) -> Result<HistoryFile> {
+        if self.ethereum_rpc.is_none() || self.ethereum_account.is_empty() {
+            return HistoryFile::create_in_memory();
+        }
+        let default_path = context.cluster.with_file_name(DEFAULT_HISTORY_FILE);
+        let path = self.history_file.as_ref().unwrap_or(&default_path);
+        match HistoryFile::open_file(path) {
+            // A gateway may run without a writable directory, but ignores no history that exists.
+            Err(error) if self.history_file.is_none() && !path.exists() => {
+                print_diagnostic(format_args!(
+                    "warning: cannot create {path:?}: {error}; without a --history-file, a restart \
+                     can reuse the nonce of a payment that the Ethereum node does not count yet"
+                ));
+                HistoryFile::create_in_memory()
+            }
+            result => result.with_context(|| format!("--history-file {path:?}")),
+        }
     }
 }
 

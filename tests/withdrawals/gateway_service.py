@@ -1,0 +1,82 @@
+"""A gateway in front of a faulty Ethereum node, and the calls of a withdrawal service."""
+
+import contextlib
+import secrets
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+import requests
+from chains import ETHER
+from custodian import Cosigner
+from faulty_node import FaultyNode, RestartableGateway, lose_request, lose_response
+from local_cluster import TIMEOUT_S
+from web3 import Web3
+
+SEND, LOOKUP = "eth_sendRawTransaction", "eth_getTransactionByHash"
+HIGH_FEES = {"maxFeePerGas": hex(10**11), "maxPriorityFeePerGas": hex(10**10)}
+
+
+@dataclass
+class Service:
+    chain: Web3
+    node: FaultyNode
+    cosigner: Cosigner
+    gateway: RestartableGateway
+    sender: str
+    history_directory: Path
+
+    def build_withdrawal(self, value=ETHER, **fields):
+        recipient = Web3.to_checksum_address(secrets.token_bytes(20))
+        return {"from": self.sender, "to": recipient, "value": hex(value)} | fields
+
+    def send_transaction(self, fields):
+        return self.gateway.call_method("eth_sendTransaction", fields)
+
+    def expect_error(self, fields, code, name):
+        """Return the error's data."""
+        answer = self.send_transaction(fields)
+        assert "error" in answer
+        assert (answer["error"]["code"], answer["error"]["data"].get("code")) == (code, name)
+        return answer["error"]["data"]
+
+    def withdraw_with_retries(self, fields):
+        """Follow the reference, and return the hash. Only regular stops end the gateway."""
+        request, deadline = fields, time.monotonic() + 2 * TIMEOUT_S
+        while time.monotonic() < deadline:
+            with contextlib.suppress(requests.ConnectionError):
+                answer = self.send_transaction(request)
+                if "result" in answer:
+                    return answer["result"]
+                data = answer["error"].get("data", {})
+                if data.get("code") == "nonce_taken":
+                    self.chain.eth.wait_for_transaction_receipt(data["taken_by"])
+                    request = fields
+                else:
+                    assert answer["error"]["code"] == -32002, answer
+                    request = data.get("transaction", request)
+            time.sleep(0.1)
+        pytest.fail(f"the withdrawal {fields} did not succeed")
+
+    def send_with_unknown_outcome(self, fields):
+        """Return the data of the error. The node has the transaction."""
+        self.node.faults = {SEND: lose_response, LOOKUP: lose_request}
+        return self.expect_error(fields, -32002, "outcome_unknown")
+
+    def restart_gateway(self, keeps_history=False):
+        """Kill the gateway. By default its successor has a new history, as on another host."""
+        self.gateway.process.kill()
+        self.gateway.process.wait()
+        for path in [] if keeps_history else self.history_directory.glob("gateway-history.*"):
+            path.unlink()
+        self.gateway.start_process()
+
+    def stop_mining(self):
+        self.chain.provider.make_request("evm_setAutomine", [False])
+
+    def assert_paid_once(self, withdrawals, hashes):
+        self.chain.provider.make_request("evm_mine", [])
+        for fields, transaction_hash in zip(withdrawals, hashes, strict=True):
+            assert self.chain.eth.get_balance(fields["to"]) == int(fields["value"], 16)
+            assert self.chain.eth.get_transaction_receipt(transaction_hash)["to"] == fields["to"]
