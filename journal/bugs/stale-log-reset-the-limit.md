@@ -13,8 +13,8 @@ Now each group that writes also raises the generation, at the cost of one more p
 **Second correction.** "The first commit after each checkpoint writes that row" was false for the commit that precedes the start's wait for readers, which wrote only the header. A model tester left the log of such a failed start beside a newer main file: both reads returned the main file's generation, and the log's checkpoint truncated the ledger.
 With format 2, that commit now raises the generation. A failed start counts as a run, so the logs of many failed starts can still overtake a copy that has committed little. Test: `log_of_a_failed_start_is_refused_beside_a_newer_file`.
 
-**Open.** `sqlite3` merges a stale log without a check, and the result looks like an older ledger. The refusal and the reference warn of that. A main file of format 1 is not checked.
+**Open.** A main file of format 1 is not checked. [A merge by `sqlite3`](merged-stale-log-reset-the-limit.md) is.
 
 **Limit.** A log of format 1 has no generation. It is refused because its schema or its smaller file size makes that row unreadable. By reading, one with neither would pass, which needs an upgrade that fits into free pages.
 
-**Test.** `older_log_is_refused_and_not_replayed`, `log_of_the_same_checkpoint_is_refused_if_it_lacks_a_commit`, `log_from_before_a_rollback_is_refused` and `log_of_format_1_beside_a_newer_file_is_refused`. `stale_log_that_sqlite3_has_merged_resets_no_limit` is expected to fail.
+**Test.** `older_log_is_refused_and_not_replayed`, `log_of_the_same_checkpoint_is_refused_if_it_lacks_a_commit`, `log_from_before_a_rollback_is_refused` and `log_of_format_1_beside_a_newer_file_is_refused`.

@@ -3,6 +3,7 @@
 //! Each checkpoint copies `is_complete = 0`, and the next commit sets it to 1 in the log. So a reader
 //! sees 1 with the log, and 0 without it. Only a close, also that of `sqlite3`, copies the 1.
 //! Each checkpoint and each group that writes raises `generation`, so a log with a lower one is stale.
+//! The table `checkpoint` keeps the generation of the last checkpoint even if such a log is merged.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -55,6 +56,20 @@ pub(super) fn check_log_generation(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Fails if a program such as `sqlite3` has replayed an older log over the main file.
+pub(super) fn check_merged_generation(connection: &Connection) -> Result<()> {
+    let query = "SELECT state.generation, checkpoint.generation FROM state, checkpoint";
+    let (generation, checkpoint_generation) =
+        connection.query_row(query, [], |row| <(i64, i64)>::try_from(row))?;
+    ensure!(
+        generation >= checkpoint_generation,
+        "it had generation {checkpoint_generation}, and a -wal file of the older generation \
+         {generation} has been merged into it, which has overwritten later amounts and rejections; \
+         copy the ledger again"
+    );
+    Ok(())
+}
+
 pub(super) fn is_log_full(connection: &Connection) -> Result<bool> {
     let page_count: i64 =
         connection.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
@@ -86,7 +101,10 @@ fn run_full_checkpoint(connection: &Connection) -> Result<()> {
 
 /// Must be the last commit before [`finish_checkpoint`], or a part of it.
 pub(super) fn prepare_checkpoint(connection: &Connection) -> Result<()> {
-    Ok(connection.execute_batch("UPDATE state SET is_complete = 0, generation = generation + 1")?)
+    Ok(connection.execute_batch(
+        "UPDATE state SET is_complete = 0, generation = generation + 1;
+         UPDATE checkpoint SET generation = (SELECT generation FROM state);",
+    )?)
 }
 
 /// Like [`finish_checkpoint`], but fails if a reader keeps the last close's 1 in the main file.

@@ -1,9 +1,9 @@
 -- Converts a stopped ledger of format 2 for release 0.2.0-alpha.4: `sqlite3 -bail ledger.sqlite < FILE`.
 BEGIN EXCLUSIVE;
 
--- This fails if the ledger lacks its write-ahead log.
+-- This fails if the ledger lacks its write-ahead log, or has been merged with an older one.
 CREATE TEMP TABLE precondition (is_complete CHECK (is_complete));
-INSERT INTO precondition SELECT is_complete FROM state;
+INSERT INTO precondition SELECT is_complete AND state.generation >= checkpoint.generation FROM state, checkpoint;
 
 ALTER TABLE spending RENAME TO new_spending;
 CREATE TABLE spending (
@@ -24,6 +24,7 @@ FROM new_spending JOIN (
 DROP TABLE new_spending;
 DROP TABLE rule_versions;
 DROP TABLE state;
+DROP TABLE checkpoint;
 
 ALTER TABLE transactions DROP COLUMN charges;
 ALTER TABLE transactions DROP COLUMN uptime_ms;

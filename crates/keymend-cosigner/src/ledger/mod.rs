@@ -96,6 +96,9 @@ impl Ledger {
                 (1..=FORMAT).contains(&format),
                 "it has format {format}; this release reads formats 1 to {FORMAT}"
             );
+            if format > 1 {
+                checkpoint::check_merged_generation(&connection)?;
+            }
             if let Some(log_path) = missing_log.filter(|_| format > 1) {
                 checkpoint::check_completeness(&connection, &log_path)?;
             }

@@ -464,9 +464,7 @@ fn log_from_before_a_rollback_is_refused() {
     assert!(format!("{error:#}").contains("older generation"), "{error:#}");
 }
 
-/// An expected failure: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the merged log has reset the limit")]
 fn stale_log_that_sqlite3_has_merged_resets_no_limit() {
     let mut ledger = TestLedger::create(&format_rules());
     assert_eq!(ledger.request_transfer(0, 1, START_MS), "ok");
@@ -478,10 +476,12 @@ fn stale_log_that_sqlite3_has_merged_resets_no_limit() {
     ledger.close_file().unwrap();
     fs::write(log_path, old_log).unwrap();
     execute_statements(&path, "SELECT * FROM state");
-    if let Ok(ledger) = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS) {
-        let decision = TestLedger { ledger, directory }.request_transfer(2, 1, START_MS);
-        assert_eq!(decision, "denied", "the merged log has reset the limit");
+    // A refused start must not repair the evidence.
+    for _ in 0..2 {
+        let error = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
+        assert!(format!("{error:#}").contains("has been merged into it"), "{error:#}");
     }
+    drop(directory);
 }
 
 #[test]
