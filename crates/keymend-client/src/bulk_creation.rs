@@ -94,12 +94,12 @@ impl Client {
         let state = self.get_cluster_state();
         let cells =
             state.get_newest_layout().into_iter().flat_map(|layout| &layout.get_layout().cells);
-        let mut cell_ids: Vec<_> = cells.map(|cell| cell.cell_id).collect();
+        let mut cells: Vec<_> = cells.map(|cell| (cell.cell_id, cell.get_weight())).collect();
         // Concurrent clients work on different cells.
-        cell_ids.shuffle(&mut self.get_rng());
+        cells.shuffle(&mut self.get_rng());
         let mut batches = Vec::new();
         for (scheme, count) in counts {
-            let parts = plan_batches(*count, batch_size, &cell_ids);
+            let parts = plan_batches(*count, batch_size, &cells);
             batches.extend(parts.into_iter().map(|(count, cell_id)| (*scheme, count, cell_id)));
         }
         let (mut batches, mut tasks, mut first_error) = (batches.into_iter(), JoinSet::new(), None);
@@ -127,20 +127,32 @@ impl Client {
 
 /// Splits `count` keys into batches, each with its size and its cell.
 ///
-/// Consecutive batches go to one cell, where they share frames and fsyncs, and every cell gets the
-/// same number of keys. Fewer keys than fill a batch per cell are placed freely.
-fn plan_batches(count: usize, batch_size: usize, cell_ids: &[u32]) -> Vec<(usize, Option<u32>)> {
+/// Consecutive batches go to one cell, where they share frames and fsyncs. `cells` has the ID and the
+/// weight of each, to which its keys are proportional. Fewer keys than fill a batch per cell are
+/// placed freely.
+fn plan_batches(
+    count: usize,
+    batch_size: usize,
+    cells: &[(u32, u32)],
+) -> Vec<(usize, Option<u32>)> {
     let split_count = |count: usize, cell_id| {
         (0..count).step_by(batch_size).map(move |start| (batch_size.min(count - start), cell_id))
     };
-    let count_per_cell =
-        count.checked_div(cell_ids.len()).filter(|count| *count >= batch_size).unwrap_or(0);
+    let total_weight: u128 = cells.iter().map(|(_, weight)| u128::from(*weight)).sum();
+    let placed_count = if count >= batch_size * cells.len() { count } else { 0 };
+    // Every cell takes part in each round, so an interrupted run has kept the proportions too.
+    let round_size = (batch_size * BATCHES_PER_CELL * cells.len()).max(1);
     let mut batches = Vec::new();
-    for start in (0..count_per_cell).step_by(batch_size * BATCHES_PER_CELL) {
-        let run_count = (batch_size * BATCHES_PER_CELL).min(count_per_cell - start);
-        batches.extend(cell_ids.iter().flat_map(|cell_id| split_count(run_count, Some(*cell_id))));
+    for start in (0..placed_count).step_by(round_size) {
+        let end = placed_count.min(start + round_size);
+        for (cell_id, weight) in cells {
+            let [before, after] =
+                [start, end].map(|count| count as u128 * u128::from(*weight) / total_weight);
+            batches.extend(split_count((after - before) as usize, Some(*cell_id)));
+        }
     }
-    batches.extend(split_count(count - count_per_cell * cell_ids.len(), None));
+    let planned_count: usize = batches.iter().map(|(count, _)| count).sum();
+    batches.extend(split_count(count - planned_count, None));
     batches
 }
 
@@ -236,7 +248,7 @@ mod tests {
     #[test]
     fn plans_every_key_and_the_same_number_for_each_cell() {
         for (count, expected_per_cell) in [(0, 0), (29, 0), (31, 10), (1000, 333)] {
-            let batches = plan_batches(count, 10, &[4, 7, 9]);
+            let batches = plan_batches(count, 10, &[(4, 1000), (7, 1000), (9, 1000)]);
             let count_keys = |cell_id| {
                 batches
                     .iter()
@@ -248,5 +260,14 @@ mod tests {
             assert_eq!(count_keys(None), count - 3 * expected_per_cell);
             assert!(batches.iter().all(|batch| (1..=10).contains(&batch.0)));
         }
+    }
+
+    #[test]
+    fn plans_the_keys_of_each_cell_in_proportion_to_its_weight() {
+        let mut counts = HashMap::new();
+        for (count, cell_id) in plan_batches(1001, 10, &[(4, 1000), (7, 250)]) {
+            *counts.entry(cell_id).or_default() += count;
+        }
+        assert_eq!(counts, [(Some(4), 800), (Some(7), 200), (None, 1_usize)].into());
     }
 }
