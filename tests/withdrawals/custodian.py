@@ -55,6 +55,7 @@ class Custodian:
             cluster.run_keymend("cosigner", "keygen", directory / f"{name}.key")
         custodian = cls(cluster, directory, *keys)
         cosigner = custodian.read_public_key("cosigner")
+        shutil.copy(cluster.directory / "cluster.json", directory / "outdated-cluster.json")
         cluster.approve_change("policy", "set", "--namespace", NAMESPACE, "--cosigner", cosigner)
         return custodian
 

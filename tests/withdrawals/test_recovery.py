@@ -120,6 +120,7 @@ def test_typescript_sdk_viem_and_ethers(custodian, cosigner, rpc_url, chain, tok
             "cosignerUrls": [cosigner.url],
             "timeoutMs": 1000 * TIMEOUT_S,
         },
+        "outdatedClusterFile": str(custodian.directory / "outdated-cluster.json"),
         "ecdsaKeyId": custodian.ecdsa_key.key_id,
         "ed25519KeyId": custodian.ed25519_key.key_id,
         "unprotectedKeyId": next(cosigner.client.list_keys("other")).key_id,

@@ -169,10 +169,20 @@ impl Client {
         self.shared.signing_key.as_ref().map(SigningKey::get_public_key)
     }
 
-    /// Merges the state of a connected node, and waits until the cluster file has it.
+    /// Merges the state of a node, and waits until the cluster file has it. A failure is logged.
     ///
     /// A client does this in the background, so only a short-lived process needs to call it.
     pub async fn update_cluster_file(&self) {
+        if !self.shared.cluster.update_file(self.timeout).await {
+            if let Err(error) = self.sync_cluster_state().await {
+                tracing::warn!(%error, "no node has answered, so the cluster file can be outdated");
+            }
+            self.shared.cluster.save_file().await;
+        }
+    }
+
+    /// Like [`Self::update_cluster_file`], but opens no connection. It suits the end of any program.
+    pub async fn flush_cluster_file(&self) {
         self.shared.cluster.update_file(self.timeout).await;
     }
 

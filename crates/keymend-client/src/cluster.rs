@@ -157,14 +157,26 @@ impl Cluster {
         outcome
     }
 
-    /// Merges the state of a connected node, if there is one, and saves the result.
-    pub(crate) async fn update_file(self: &Arc<Self>, sync_timeout: Duration) {
-        let Some(file) = &self.file else { return };
-        let endpoints = self.get_view().shuffle_endpoints();
-        if let Some(endpoint) = endpoints.first().filter(|endpoint| endpoint.is_connected()) {
-            let _ = timeout(sync_timeout, self.sync_unless_stalled(endpoint)).await;
+    /// Merges the state of a connected node, if there is one, and saves the result. Returns false
+    /// if there is a file, and no node has answered.
+    pub(crate) async fn update_file(self: &Arc<Self>, sync_timeout: Duration) -> bool {
+        if self.file.is_none() {
+            return true;
         }
-        let _ = file.start_save(self.get_state()).await;
+        let (endpoints, mut is_synced) = (self.get_view().shuffle_endpoints(), false);
+        if let Some(endpoint) = endpoints.first().filter(|endpoint| endpoint.is_connected()) {
+            let result = timeout(sync_timeout, self.sync_unless_stalled(endpoint)).await;
+            is_synced = matches!(result, Ok(Ok(())));
+        }
+        self.save_file().await;
+        is_synced
+    }
+
+    /// Waits until the file has the current state, or its save has failed.
+    pub(crate) async fn save_file(&self) {
+        if let Some(file) = &self.file {
+            let _ = file.start_save(self.get_state()).await;
+        }
     }
 
     /// Merges the valid changes of `endpoint`. Concurrent callers share a download that starts after their call.
@@ -232,6 +244,9 @@ async fn run_sync(cluster: Weak<Cluster>, requests: Arc<Notify>, interval: Durat
             due_at = Instant::now().checked_add(interval);
         }
         let Some(cluster) = cluster.upgrade() else { return };
+        if let Some(file) = cluster.file.as_ref().filter(|file| is_periodic && file.needs_retry()) {
+            drop(file.start_save(cluster.get_state()));
+        }
         // The connected nodes can all be cut off from the others, so a periodic fetch also asks the
         // least preferred one: a random node without a responsive connection, if there is any.
         let endpoints = cluster.get_view().shuffle_endpoints();

@@ -15,29 +15,46 @@ use tokio::task::JoinHandle;
 /// A cluster file that a client keeps current.
 pub(crate) struct StateFile {
     path: PathBuf,
-    /// The state of the last attempt to save, or else the initial state.
-    last_digest: Mutex<StateDigest>,
+    digests: Mutex<Digests>,
     runtime: Handle,
+}
+
+struct Digests {
+    /// The last state that was saved, or else the initial state.
+    saved: StateDigest,
+    /// The state of the last attempt, if that has failed.
+    failed: Option<StateDigest>,
 }
 
 impl StateFile {
     pub(crate) fn new(path: PathBuf, state: &ClusterState) -> Arc<Self> {
-        Arc::new(Self { path, last_digest: state.get_digest().into(), runtime: Handle::current() })
+        let digests = Digests { saved: state.get_digest(), failed: None }.into();
+        Arc::new(Self { path, digests, runtime: Handle::current() })
+    }
+
+    /// Returns whether the last save has failed, and no other is running. It never waits.
+    pub(crate) fn needs_retry(&self) -> bool {
+        self.digests.try_lock().is_some_and(|digests| digests.failed.is_some())
     }
 
     /// Saves `state` on another thread. A failure is only logged, since it must not stop signing.
     pub(crate) fn start_save(self: &Arc<Self>, state: Arc<ClusterState>) -> JoinHandle<()> {
         let file = self.clone();
         self.runtime.spawn_blocking(move || {
-            let mut last_digest = file.last_digest.lock();
-            if std::mem::replace(&mut *last_digest, state.get_digest()) != state.get_digest()
-                && let Err(error) =
-                    ClusterFile::merge_into(&file.path, &exclude_forced_changes(&state))
-            {
-                tracing::warn!(
-                    error = &error as &dyn Error,
-                    "the cluster file is outdated, and may still trust retired keys; replace it"
-                );
+            let (mut digests, digest) = (file.digests.lock(), state.get_digest());
+            if digests.saved == digest {
+                return;
+            }
+            match ClusterFile::merge_into(&file.path, &exclude_forced_changes(&state)) {
+                Ok(()) => *digests = Digests { saved: digest, failed: None },
+                Err(_) if digests.failed == Some(digest) => {}
+                Err(error) => {
+                    digests.failed = Some(digest);
+                    tracing::warn!(
+                        error = &error as &dyn Error,
+                        "the cluster file is outdated, and may still trust retired keys; replace it"
+                    );
+                }
             }
         })
     }

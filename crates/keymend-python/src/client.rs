@@ -109,7 +109,7 @@ impl Client {
 
     fn update_cluster_file(&self) -> PyResult<Call> {
         self.start_call(|client| async move {
-            client.update_cluster_file().await;
+            client.flush_cluster_file().await;
             Ok(None::<()>)
         })
     }

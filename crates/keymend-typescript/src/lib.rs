@@ -2,6 +2,8 @@
 //!
 //! Arguments and results cross the boundary as JSON, so they are validated as in the gateway.
 
+mod warnings;
+
 use std::error::Error as _;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -52,17 +54,19 @@ impl NativeClient {
     /// Reads the files that the JSON object `options` names.
     #[napi(constructor)]
     pub fn new(options: String) -> napi::Result<Self> {
+        warnings::collect_warnings();
         let create = || create_wallet(decode_json(options.as_bytes())?);
         let wallet = napi::bindgen_prelude::within_runtime_if_available(create);
         Ok(Self { wallet: wallet.map_err(|error| napi::Error::from_reason(error.to_string()))? })
     }
 
-    /// Executes `operation`, and returns `{"result": ...}` or `{"error": ...}`.
+    /// Executes `operation`, and returns `{"result": ...}` or `{"error": ...}`, with the `warnings`
+    /// since the end of the last call.
     #[napi]
     pub async fn execute_operation(&self, operation: String) -> String {
         match execute_operation(&self.wallet, &operation).await {
-            Ok(result) => json!({ "result": result }),
-            Err(error) => json!({ "error": error }),
+            Ok(result) => json!({ "result": result, "warnings": warnings::take_warnings() }),
+            Err(error) => json!({ "error": error, "warnings": warnings::take_warnings() }),
         }
         .to_string()
     }

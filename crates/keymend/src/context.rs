@@ -210,7 +210,7 @@ impl Context {
             tokio::spawn(async move { drop((interruption.await, guard)) });
             let result = run(stop).await;
             if let Some(client) = self.client.get() {
-                client.update_cluster_file().await;
+                client.flush_cluster_file().await;
             }
             result
         });

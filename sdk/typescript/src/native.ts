@@ -1,6 +1,7 @@
 /** The native module of `crates/keymend-typescript`, whose arguments and results are JSON. */
 
 import { createRequire } from "node:module";
+import process from "node:process";
 import { createInputError, type ErrorBody, KeymendError } from "./error.js";
 import type { ClientOptions } from "./types.js";
 
@@ -22,7 +23,10 @@ export function createNativeClient(options: ClientOptions): NativeClient {
 
 export async function executeOperation<Result>(client: NativeClient, operation: object | string): Promise<Result> {
   const text = await client.executeOperation(JSON.stringify(operation, replaceValue));
-  const answer = JSON.parse(text) as { result: Result } | { error: ErrorBody };
+  const answer = JSON.parse(text) as ({ result: Result } | { error: ErrorBody }) & { warnings: string[] };
+  for (const warning of answer.warnings) {
+    process.emitWarning(warning, "KeymendWarning");
+  }
   if ("error" in answer) {
     throw new KeymendError(answer.error);
   }

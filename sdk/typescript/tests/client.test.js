@@ -1,6 +1,9 @@
 import assert from "node:assert/strict";
 import { Buffer } from "node:buffer";
 import { createPublicKey, randomBytes, verify } from "node:crypto";
+import { once } from "node:events";
+import { copyFileSync, mkdirSync, rmSync } from "node:fs";
+import process from "node:process";
 import { test } from "node:test";
 import { getTransferSolInstruction } from "@solana-program/system";
 import * as kit from "@solana/kit";
@@ -61,4 +64,15 @@ test("LiteSVM executes a transfer from @solana/kit", async () => {
   runtime.sendTransaction(await signTransfer(settings.solanaRecipient));
   assert.equal(runtime.getBalance(settings.solanaRecipient), 5_000_000n);
   await assert.rejects(signTransfer((await kit.generateKeyPairSigner()).address), { code: "denied" });
+});
+
+test("warns if its first call cannot update the cluster file", async () => {
+  const clusterFile = "outdated-cluster.json";
+  copyFileSync(settings.outdatedClusterFile, clusterFile);
+  const outdatedClient = new Client({ ...settings.options, clusterFile });
+  rmSync(clusterFile);
+  mkdirSync(clusterFile);
+  const warning = once(process, "warning", { signal: globalThis.AbortSignal.timeout(settings.options.timeoutMs) });
+  await outdatedClient.updateClusterFile();
+  assert.match((await warning)[0].message, /the cluster file is outdated/);
 });

@@ -1,9 +1,12 @@
-//! Interrupted writes of the cluster file.
+//! Interrupted and failed writes of the cluster file.
+
+use std::fs;
 
 use keymend_api::ClusterFile;
+use keymend_client::Client;
 
 use crate::approval::{build_enrollment, create_cluster};
-use crate::support::{APPROVAL, Workspace, check_output};
+use crate::support::{APPROVAL, Workspace, check_output, wait_until};
 
 /// A library for `LD_PRELOAD` that creates no file, and exits in the middle of write `CRASH_INDEX`.
 const CRASH_LIBRARY_SOURCE: &str = r#"
@@ -40,4 +43,39 @@ fn file_that_cannot_be_replaced_survives_successive_crashes() {
         assert_eq!(count_clients(), expected_count);
     }
     serde_json::from_str::<ClusterFile>(&workspace.read_file("cluster.json")).unwrap();
+}
+
+/// Returns a client whose cluster file `other.json` lacks the move rate 1.
+fn create_outdated_client(workspace: &Workspace) -> Client {
+    workspace.write_file("other.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&format!("layout set-rate 1 {APPROVAL}"));
+    Client::from_files(workspace.get_path("other.json"), workspace.get_path("client.key")).unwrap()
+}
+
+fn is_file_current(workspace: &Workspace) -> bool {
+    let state = ClusterFile::load_state(workspace.get_path("other.json")).unwrap();
+    state.get_move_rate().keys_per_second == 1
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_call_of_a_client_updates_its_file() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    create_outdated_client(&workspace).update_cluster_file().await;
+    assert!(is_file_current(&workspace));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_repeats_a_failed_write_of_its_file() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let client = create_outdated_client(&workspace);
+    let (path, moved_path) = (workspace.get_path("other.json"), workspace.get_path("moved.json"));
+    fs::rename(&path, &moved_path).unwrap();
+    fs::create_dir(&path).unwrap();
+    client.sync_cluster_state().await.unwrap();
+    client.update_cluster_file().await;
+    fs::remove_dir(&path).unwrap();
+    fs::rename(&moved_path, &path).unwrap();
+    wait_until("the file has the change", || is_file_current(&workspace));
 }
