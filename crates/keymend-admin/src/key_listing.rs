@@ -57,6 +57,11 @@ impl KeyListing {
     }
 }
 
+/// The end of a key ID is a hash of its descriptor.
+pub(crate) fn get_tag(key_id: &KeyId) -> u64 {
+    u64::from_le_bytes(*key_id.0.last_chunk().expect("a key ID has 40 bytes"))
+}
+
 /// Passes each page of the keys in `namespace` to `handle_page`, until that returns false. After the
 /// last page, it returns the keys that may exist without a verifiable certificate.
 pub async fn list_keys(

@@ -114,6 +114,11 @@ impl RestrictionIndex {
         Self(index)
     }
 
+    /// Returns what has a restriction.
+    pub fn list_targets(&self) -> impl Iterator<Item = FreezeTarget> {
+        self.0.keys().copied()
+    }
+
     /// Returns the restrictions that name one of `key_ids`.
     pub fn list_for_keys(&self, key_ids: impl IntoIterator<Item = KeyId>) -> Vec<Restriction> {
         self.list_for_targets(key_ids.into_iter().map(FreezeTarget::Key))

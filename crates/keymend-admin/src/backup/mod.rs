@@ -7,6 +7,7 @@ mod archive;
 pub(crate) mod carryover;
 mod coverage;
 mod export;
+mod hidden;
 mod node_state;
 mod part;
 mod receipt;

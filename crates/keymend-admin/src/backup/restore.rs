@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use super::archive::{Archive, ArchivedKey, OMISSION_FILE_NAME};
 use super::carryover::RestrictionIndex;
 use super::coverage::{Coverage, CoveredKey};
+use super::hidden::RestrictedKeys;
 use super::part::ArchivePart;
 use super::receipt::find_custodian;
 use super::selection::Selection;
@@ -39,6 +40,8 @@ pub struct RestoreScope {
     pub namespaces: Vec<Namespace>,
     /// The part of their keys.
     pub part: ArchivePart,
+    /// Whether a silent node counts as lost for the keys that the newest layout has taken from it.
+    pub ignores_former_holders: bool,
 }
 
 /// Returns the import of the archived keys that the cluster lacks, with their restrictions.
@@ -111,7 +114,9 @@ impl RestoreScope {
         );
         ensure!(self.from_cluster.unwrap_or(cluster_id) == archived_id, Refusal::Job(message));
         let old_state = load_old_state(archive, state)?;
+        let restricted_keys = RestrictedKeys::new(state, archived_id);
         let is_selected = |record: &KeyRecord| {
+            restricted_keys.identify_key(record);
             (self.namespaces.is_empty() || self.namespaces.contains(&record.descriptor.namespace))
                 && self.part.contains_key(&record.key_id)
         };
@@ -133,9 +138,11 @@ impl RestoreScope {
             queried_seeds: seeds.collect(),
             compared_seeds: archived_ids.keys().copied().collect(),
         };
-        let inventory = Inventory::collect_keys(observer, client, scope, true).await?;
+        let mut inventory = Inventory::collect_keys(observer, client, scope, true).await?;
+        inventory.awaits_former_holders = !self.ignores_former_holders;
+        let hidden = restricted_keys.find_hidden_restrictions(&inventory);
         let mut selection =
-            Selection::select_keys(&keys, &archived_ids, (&old_state, state), &inventory)?;
+            Selection::select_keys(&keys, &archived_ids, (&old_state, state), &inventory, &hidden)?;
         (coverage.unusable_keys)
             .retain(|key_id, _| inventory.get_condition(state, key_id) != Condition::Intact);
         selection.remarks.omissions.extend(coverage.list_gaps());

@@ -11,6 +11,7 @@ use keymend_types::transfer::ImportEntry;
 use keymend_types::{KeyId, Namespace, Seed};
 
 use super::carryover::{Carryover, Restriction, RestrictionIndex};
+use super::hidden::HiddenRestrictions;
 use super::target::{Target, TargetFinder};
 use crate::Refusal;
 use crate::import::identity::{list_equivalent_entries, list_recorded_key_ids, select_by_seed};
@@ -55,6 +56,7 @@ impl Selection {
         archived_ids: &BTreeMap<Seed, Vec<(KeyId, Namespace)>>,
         (old_state, state): (&ClusterState, &ClusterState),
         inventory: &Inventory,
+        hidden: &HiddenRestrictions,
     ) -> Result<Self> {
         let (mut selection, mut selected) = (Self::default(), BTreeMap::<_, SelectedKey>::new());
         let mut finder = TargetFinder::new(old_state, state, inventory);
@@ -62,7 +64,6 @@ impl Selection {
         let old_key_ids = list_recorded_key_ids(old_state);
         let [old_index, index] = [old_state, state].map(RestrictionIndex::new);
         let is_own_cluster = old_state.get_cluster_id() == state.get_cluster_id();
-        let hidden_key_id = finder.find_hidden_restriction(&holds);
         let Remarks { omissions, warnings, duplicates } = &mut selection.remarks;
         let (mut arrived, mut destroyed) = (KeyRestrictions::new(), KeyRestrictions::new());
         let mut target_ids = BTreeSet::new();
@@ -156,11 +157,8 @@ impl Selection {
                     continue;
                 }
                 Condition::Missing => {
-                    if let Some(other) = hidden_key_id {
-                        omissions.push(format!(
-                            "{}: the restricted key_id {other} may have its public key, and its holders are silent",
-                            name()
-                        ));
+                    if let Some(reason) = hidden.find_reason(descriptor.namespace) {
+                        omissions.push(format!("{}: {reason}", name()));
                         continue;
                     }
                     entry.original = entry.original.or_else(|| inventory.find_original(&key_id))

@@ -56,7 +56,7 @@ impl Restrictions {
 
 /// Returns the forms in which another cluster can take the archived `descriptor`, best first: with its
 /// name, without a name, and with a generated one. Each has another seed.
-fn list_variants(descriptor: &KeyDescriptor) -> Vec<KeyDescriptor> {
+pub fn list_variants(descriptor: &KeyDescriptor) -> Vec<KeyDescriptor> {
     let KeyDescriptor { scheme, public_key, chain_code, .. } = descriptor;
     let parts = [&[encode_scheme(*scheme)][..], &public_key.0, chain_code];
     let suffix = const_hex::encode(hash_parts::<8>("keymend/4/restored-name", &parts));
@@ -197,19 +197,6 @@ impl<'a> TargetFinder<'a> {
             .flat_map(|variant| list_equivalent_entries(self.state, variant, &self.known_key_ids))
             .map(|entry| entry.key_id)
             .collect()
-    }
-
-    /// Returns a restricted key whose silent holders hide its public key, which a key from another
-    /// cluster could have too. `holds` are those of the restoring cluster.
-    pub fn find_hidden_restriction(&self, holds: &BTreeSet<KeyId>) -> Option<KeyId> {
-        let unseen = self.known_key_ids.difference(&self.inventory.key_ids).copied();
-        unseen.filter(|_| !self.is_own_cluster).find(|key_id| {
-            let mut restrictions = Restrictions::default();
-            restrictions.add_keys(self.state, holds, [*key_id]);
-            (restrictions.is_stopped || !restrictions.policies.is_empty())
-                && self.state.get_key_status(key_id) != KeyStatus::Destroyed
-                && matches!(self.inventory.get_condition(self.state, key_id), Condition::Unknown(_))
-        })
     }
 
     fn is_intact(&self, entry: &ImportEntry) -> bool {

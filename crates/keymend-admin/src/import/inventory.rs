@@ -23,7 +23,7 @@ use super::identity::{list_recorded_key_ids, select_by_seed};
 use super::possession::prove_claims;
 use crate::DEFAULT_NAMESPACE;
 use crate::Observer;
-use crate::key_listing::list_keys;
+use crate::key_listing::{get_tag, list_keys};
 use crate::text::format_list;
 
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -81,6 +81,11 @@ pub struct Inventory {
     /// The error of each node whose answer is missing.
     node_errors: BTreeMap<NodeId, String>,
     has_listing_failed: bool,
+    /// The keys whose settled version has risen since the last query began, so that an answer to it
+    /// can precede their shares.
+    changed_ids: BTreeSet<KeyId>,
+    /// Whether a silent holder counts although the newest layout has moved its key to other nodes.
+    pub awaits_former_holders: bool,
 }
 
 /// What the holders' answers show about one key.
@@ -148,7 +153,11 @@ impl Inventory {
             inventory.query_holders(client, &queries).await?;
             queries.retain(|seed, _| {
                 let mut key_ids = select_by_seed(&inventory.key_ids, *seed);
-                key_ids.any(|key_id| inventory.awaits_repair(&state, &key_id))
+                key_ids.any(|key_id| {
+                    inventory.awaits_repair(&state, &key_id)
+                        || (inventory.changed_ids.contains(&key_id)
+                            && inventory.get_condition(&state, &key_id) != Condition::Intact)
+                })
             });
             if queries.is_empty() || Instant::now() >= deadline {
                 let hidden_ids = inventory.list_hidden_keys(&state);
@@ -168,12 +177,18 @@ impl Inventory {
         unseen.filter(|key_id| self.get_condition(state, key_id) != Condition::Missing).collect()
     }
 
+    /// Returns whether the cluster can have keys whose public keys and namespaces no node has shown.
+    pub fn has_unseen_keys(&self, state: &ClusterState) -> bool {
+        self.has_listing_failed || !self.list_hidden_keys(state).is_empty()
+    }
+
     async fn query_holders(
         &mut self,
         client: &Client,
         queries: &BTreeMap<Seed, Option<RecordDigest>>,
     ) -> Result<()> {
         let (state, namespace) = (client.get_cluster_state(), DEFAULT_NAMESPACE.parse()?);
+        self.changed_ids.clear();
         let mut node_queries = BTreeMap::<NodeId, Vec<_>>::new();
         for (seed, omitted_digest) in queries {
             for holder in list_possible_holders(&state, *seed) {
@@ -255,8 +270,14 @@ impl Inventory {
             key.record.descriptor.namespace,
         );
         if key.certificate.get_stage() == Stage::Settled {
-            let highest = self.settled_versions.entry(key_id).or_insert(version);
-            *highest = version.max(*highest);
+            self.raise_settled_version(key_id, version);
+        }
+    }
+
+    fn raise_settled_version(&mut self, key_id: KeyId, version: VersionId) {
+        if Some(version) > self.find_settled_version(&key_id) {
+            self.settled_versions.insert(key_id, version);
+            self.changed_ids.insert(key_id);
         }
     }
 
@@ -264,14 +285,26 @@ impl Inventory {
     pub fn get_condition(&self, state: &ClusterState, key_id: &KeyId) -> Condition {
         match decide_verdict(&self.collect_evidence(state, key_id)) {
             Verdict::Present { version, .. } => self.check_claims(state, key_id, version),
+            Verdict::Lost if self.changed_ids.contains(key_id) => Condition::Unknown(
+                "it was moved or refreshed while its holders were asked; repeat this command"
+                    .into(),
+            ),
             Verdict::Lost | Verdict::Absent => Condition::Missing,
             Verdict::Undetermined(node_ids) => {
                 let holders = node_ids.iter().filter_map(|node_id| {
                     Some(format!("{node_id} ({})", self.node_errors.get(node_id)?))
                 });
                 let nodes = format_list(holders);
+                let has_former_holder = self.awaits_former_holders
+                    && node_ids.iter().any(|node_id| !is_newest_holder(state, key_id, node_id));
+                let advice = match has_former_holder {
+                    true => {
+                        "; if its former holders are lost for good, pass --ignore-former-holders"
+                    }
+                    false => "",
+                };
                 Condition::Unknown(format!(
-                    "whether it is intact depends on the silent nodes {nodes}"
+                    "whether it is intact depends on the silent nodes {nodes}{advice}"
                 ))
             }
         }
@@ -292,9 +325,14 @@ impl Inventory {
         };
         let holders = state.get_layout(settled.layout).map(|layout| layout.select_holders(seed));
         let mut evidence = KeyEvidence { min_version: Some(settled), ..KeyEvidence::new(holders) };
-        // An import needs the holders in the newest layout anyway. No other node can hold it up.
-        let newest = state.get_newest_layout().map(|layout| layout.select_holders(seed));
-        let is_awaited = |id: &NodeId| is_silent(id) && newest.is_some_and(|ids| ids.contains(id));
+        // An import needs the holders in the newest layout anyway. Others hold up only a restore's
+        // proposal, which would disable the key.
+        let is_awaited = |id: &NodeId| {
+            is_silent(id)
+                && (is_newest_holder(state, key_id, id)
+                    || (self.awaits_former_holders
+                        && list_possible_holders(state, seed).contains(id)))
+        };
         let decided = holders.into_iter().flatten().filter(|holder| !is_awaited(holder));
         evidence.holders.extend(decided.map(|holder| (holder, Denial::Lost.into())));
         for (version, node_id) in self.shares.get(key_id).into_iter().flatten() {
@@ -428,14 +466,14 @@ impl Inventory {
     }
 }
 
-/// The end of a key ID is a hash of its descriptor.
-fn get_tag(key_id: &KeyId) -> u64 {
-    u64::from_le_bytes(*key_id.0.last_chunk().expect("a key ID has 40 bytes"))
-}
-
 /// Returns the holders of `seed` in all active layouts.
 pub fn list_possible_holders(state: &ClusterState, seed: Seed) -> BTreeSet<NodeId> {
     state.get_active_layouts().flat_map(|layout| layout.select_holders(seed)).collect()
+}
+
+fn is_newest_holder(state: &ClusterState, key_id: &KeyId, node_id: &NodeId) -> bool {
+    let layout = state.get_newest_layout();
+    layout.is_some_and(|layout| layout.select_holders(key_id.get_seed()).contains(node_id))
 }
 
 fn list_holders(state: &ClusterState, key_id: &KeyId, version: &VersionId) -> Vec<NodeId> {
@@ -469,6 +507,25 @@ mod tests {
             inventory.add_answer(&state, NodeId(id), vec![answer]);
         }
         assert_eq!(inventory.get_condition(&state, &key_id), Condition::Intact);
+    }
+
+    /// X3: the other holders have answered before the version settled.
+    #[test]
+    fn version_that_settles_during_a_query_is_lost_only_after_another_query() {
+        let (state, key_id) =
+            (Operators::generate_with_nodes(5, 5).get_state().clone(), KeyId([7; 40]));
+        let layout = state.get_newest_layout().unwrap().get_id();
+        let [old, new] =
+            [1, 2].map(|number| VersionId { layout, number, digest: RecordDigest([0; 32]) });
+        let mut inventory = Inventory::default();
+        inventory.settled_versions.insert(key_id, old);
+        let shares = [(old, 1), (old, 2), (old, 3), (old, 4), (new, 5)];
+        inventory.shares.insert(key_id, shares.map(|(version, id)| (version, NodeId(id))).into());
+        inventory.raise_settled_version(key_id, new);
+        assert!(matches!(inventory.get_condition(&state, &key_id), Condition::Unknown(_)));
+        inventory.changed_ids.clear();
+        inventory.raise_settled_version(key_id, new);
+        assert_eq!(inventory.get_condition(&state, &key_id), Condition::Missing);
     }
 
     /// X3

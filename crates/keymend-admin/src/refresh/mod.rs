@@ -1,4 +1,5 @@
-//! Refreshes many keys at a limited rate, while it lists them. Only the failed keys stay in memory.
+//! Refreshes many keys at a limited rate, while it lists them. Only the failed keys stay in memory,
+//! and a tag of each key in a resumed run.
 
 mod metrics;
 mod progress;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, stream};
-use keymend_client::Client;
+use keymend_client::{Client, KeyScan};
 use keymend_types::cluster::ClusterState;
 use keymend_types::encoding::{encode_value, hash_parts};
 use keymend_types::{KeyId, Namespace, NodeId};
@@ -20,7 +21,7 @@ pub use self::metrics::ScheduleMetrics;
 pub use self::progress::ProgressFile;
 pub use self::schedule::{PassReport, RefreshSchedule, ScheduleOptions};
 use crate::cluster_status::{ClusterStatus, get_live_node};
-use crate::key_listing::KeyListing;
+use crate::key_listing::{KeyListing, get_tag};
 use crate::{Error, Result, get_unix_time_ms};
 
 /// The longest time that one request's keys take at the job's rate.
@@ -131,24 +132,25 @@ impl<'a> RefreshJob<'a> {
             (self.handle_event)(RefreshEvent::OtherRunFound);
         }
         self.file = Some(file);
-        self.report.skipped_count = progress.refreshed_count + progress.recent_ids.len();
+        self.report.skipped_count = progress.refreshed_tags.len();
         progress.failed_ids.retain(|key_id| !state.is_key_destroyed(key_id, get_unix_time_ms()));
+        let mut handled_tags = progress.refreshed_tags;
+        handled_tags.extend(progress.failed_ids.iter().map(get_tag));
+        let is_resumed = !progress.cursor.is_empty();
         let is_pending = |key_id: &KeyId| {
             selection.contains_key(&state, key_id)
-                && !progress.recent_ids.contains(key_id)
-                && !progress.failed_ids.contains(key_id)
+                && match is_resumed {
+                    true => handled_tags.insert(get_tag(key_id)),
+                    false => !handled_tags.contains(&get_tag(key_id)),
+                }
         };
-        let (batch_size, mut listing_error) = (self.get_batch_size(), None);
-        let scan = self.client.resume_scan(selection.namespace, &progress.cursor)?;
-        let start = (KeyListing::new(scan), &mut listing_error);
-        let pages = stream::unfold(start, async |(mut listing, error)| {
-            let keys = listing.fetch_resolved_page().await;
-            let keys = keys.map_err(|cause| *error = Some(cause)).ok()??;
-            let key_ids = keys.iter().map(|key| key.record.key_id).filter(is_pending).collect();
-            let cursor = listing.scan.get_cursor().map(Vec::from);
-            Some((stream::iter(split_keys(key_ids, batch_size, cursor)), (listing, error)))
-        });
-        self.run_batches(pages.flatten(), true).await?;
+        // A key that was created after the interruption can precede the cursor.
+        let mut scans =
+            vec![(self.client.resume_scan(selection.namespace, &progress.cursor)?, true)];
+        if is_resumed {
+            scans.push((self.client.scan_keys(selection.namespace)?, false));
+        }
+        let listing_error = self.refresh_scans(scans, is_pending).await?;
         self.deferred_ids.extend(progress.failed_ids);
         self.retry_deferred_keys().await?;
         let Self { mut report, file, .. } = self;
@@ -156,6 +158,29 @@ impl<'a> RefreshJob<'a> {
         let is_complete = report.listing_error.is_none() && report.failures.key_ids.is_empty();
         let removal = file.filter(|_| is_complete).map_or(Ok(()), ProgressFile::remove_file);
         removal.map(|()| report).map_err(Error::ProgressFile)
+    }
+
+    /// Refreshes the pending keys of each scan, and records its cursors if its flag is true. Returns
+    /// the first error of a listing.
+    async fn refresh_scans(
+        &mut self,
+        scans: Vec<(KeyScan, bool)>,
+        mut is_pending: impl FnMut(&KeyId) -> bool,
+    ) -> Result<Option<keymend_client::Error>> {
+        let (batch_size, mut listing_error) = (self.get_batch_size(), None);
+        for (scan, records_cursors) in scans {
+            let start = (KeyListing::new(scan), &mut listing_error, &mut is_pending);
+            let pages = stream::unfold(start, async |(mut listing, error, is_pending)| {
+                let keys = listing.fetch_resolved_page().await;
+                let keys = keys.map_err(|cause| _ = error.get_or_insert(cause)).ok()??;
+                let key_ids = keys.iter().map(|key| key.record.key_id).filter(&mut *is_pending);
+                let cursor = listing.scan.get_cursor().filter(|_| records_cursors).map(Vec::from);
+                let batches = split_keys(key_ids.collect(), batch_size, cursor);
+                Some((stream::iter(batches), (listing, error, is_pending)))
+            });
+            self.run_batches(pages.flatten(), true).await?;
+        }
+        Ok(listing_error)
     }
 
     fn get_batch_size(&self) -> usize {

@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 
 use keymend_types::KeyId;
 
+use crate::key_listing::get_tag;
+
 /// A file without this first line is never overwritten.
 const HEADER: &str = "# keymend key refresh: finished keys";
 const RUN_PREFIX: &str = "# run ";
@@ -29,10 +31,8 @@ pub struct ProgressFile {
 pub(super) struct Progress {
     /// Where the listing continues.
     pub cursor: Vec<u8>,
-    /// The refreshed keys, without `recent_ids`.
-    pub refreshed_count: usize,
-    /// The refreshed keys after `cursor`.
-    pub recent_ids: BTreeSet<KeyId>,
+    /// The tags of the refreshed keys.
+    pub refreshed_tags: BTreeSet<u64>,
     /// The keys that have failed, and have not been refreshed since.
     pub failed_ids: BTreeSet<KeyId>,
     pub has_other_run: bool,
@@ -107,11 +107,10 @@ impl Progress {
             self.failed_ids.insert(key_id.parse().ok()?);
         } else if let Some(cursor) = line.strip_prefix(CURSOR_PREFIX) {
             self.cursor = const_hex::decode(cursor.strip_suffix(CURSOR_SUFFIX)?).ok()?;
-            self.refreshed_count += std::mem::take(&mut self.recent_ids).len();
         } else {
             let key_id = line.parse().ok()?;
             self.failed_ids.remove(&key_id);
-            self.recent_ids.insert(key_id);
+            self.refreshed_tags.insert(get_tag(&key_id));
         }
         Some(())
     }
@@ -137,7 +136,7 @@ mod tests {
             assert!(error.to_string().contains("another refresh"), "{error}");
         }
         drop(file);
-        assert_eq!(read_progress(&path, 1).recent_ids, [KeyId([1; _])].into());
+        assert_eq!(read_progress(&path, 1).refreshed_tags, [get_tag(&KeyId([1; _]))].into());
     }
 
     #[test]
@@ -156,8 +155,7 @@ mod tests {
         let mut bytes = fs::read(&path).unwrap();
         let expected = Progress {
             cursor: vec![8, 9],
-            refreshed_count: 2,
-            recent_ids: [key_ids[1]].into(),
+            refreshed_tags: [0, 1, 3].map(|index| get_tag(&key_ids[index])).into(),
             failed_ids: [key_ids[2]].into(),
             has_other_run: false,
         };

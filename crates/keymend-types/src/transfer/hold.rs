@@ -28,7 +28,8 @@ impl ClusterState {
     /// Returns the keys that restores have disabled, and whose status no other change has set since.
     pub fn list_restore_disablings(&self) -> BTreeMap<KeyId, RestoreDisabling> {
         let mut disablings = BTreeMap::<_, RestoreDisabling>::new();
-        let (mut other_key_ids, mut preceded_key_ids) = (BTreeSet::new(), BTreeSet::new());
+        let (mut other_key_ids, mut enablings, mut restore_records) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let valid = self.get_changes().values().map(|signed| (signed, false));
         for (signed, is_omitted) in
             valid.chain(self.list_omitted_changes().map(|(_, signed)| (signed, true)))
@@ -42,8 +43,10 @@ impl ClusterState {
                     continue;
                 };
                 let newest = self.find_status_record(&key_id).map_or(0, |newest| newest.sequence);
-                if newest == 1 || newest.checked_sub(1) == Some(sequence) {
-                    preceded_key_ids.insert(key_id);
+                if status == KeyStatus::Enabled {
+                    enablings.insert((key_id, sequence));
+                } else if import_id.is_some() {
+                    restore_records.insert((key_id, sequence));
                 }
                 match import_id.filter(|_| status == KeyStatus::Disabled) {
                     // T6: it forbids whatever its rank, and grants nothing.
@@ -59,7 +62,13 @@ impl ClusterState {
             }
         }
         disablings.retain(|key_id, disabling| {
-            disabling.is_hold = preceded_key_ids.contains(key_id);
+            // Only holds lie between a hold and the last enabling. A concurrent disabling can
+            // directly precede a carried restriction.
+            let newest = self.find_status_record(key_id).map_or(0, |newest| newest.sequence);
+            disabling.is_hold = (0..newest)
+                .rev()
+                .find(|sequence| !restore_records.contains(&(*key_id, *sequence)))
+                .is_some_and(|sequence| sequence == 0 || enablings.contains(&(*key_id, sequence)));
             !other_key_ids.contains(key_id)
         });
         disablings

@@ -368,3 +368,20 @@ async fn only_an_incomplete_copy_lacks_the_index() {
     workspace.expect_error(4, EXPORT, "1 keys are not archived");
     workspace.expect_error(1, "backup verify --archive archive --recovery-key 1.key", "index.json");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archive_that_the_previous_release_only_began_has_no_gap() {
+    const EXPORT: &str = "backup export --archive archive";
+    let (workspace, _cluster) = Workspace::start_with_backup(5).await;
+    workspace.run_command(EXPORT);
+    // The first export of 0.2.0-alpha.4 ends at the waiting period, before it writes the index.
+    fs::remove_file(workspace.get_path("archive/index.json")).unwrap();
+    let mut header: serde_json::Map<_, _> =
+        serde_json::from_str(&workspace.read_file("archive/archive.json")).unwrap();
+    header.remove("has_initial_index");
+    workspace.write_file("archive/archive.json", serde_json::to_string(&header).unwrap());
+    let key_id = workspace.create_keys("--count 2").remove(0);
+    workspace.run_command(&format!("freeze key {key_id} --operator-key operator-1.key"));
+    workspace.expect_error(4, EXPORT, "1 keys are not archived");
+    workspace.run_command("backup verify --archive archive --recovery-key 1.key");
+}

@@ -196,33 +196,24 @@ async fn archived_key_arrives_without_the_name_of_an_unresolved_key() {
     assert_eq!(workspace.run_json("backup restore run --plan plan 1 2 5")["imported_count"], 1);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// P10
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "the public key of the disabled key signs")]
-    async fn restore_keeps_the_disabling_of_an_unresolved_duplicate() {
-        let source = Workspace::new();
-        let source_cluster = source.start_cluster(5).await;
-        source.run_command(&(source.prepare_recovery_set() + " --waiting-period 1ms"));
-        source.open_import(&format!("scheme,public_key,name\n{ECDSA},{},other", compute_point(7)));
-        let shares = format!("private_key\n{}", format_scalar(7));
-        source.run_command(&source.prepare_dealing(1, "private-key", &shares, "dealings"));
-        source.run_import(0, "dealings");
-        source.run_command("backup export --archive archive");
-        drop(source_cluster);
-        let workspace = Workspace::new();
-        let cluster = workspace.start_cluster(12).await;
-        let (key_id, _) = lose_new_key(&workspace, &cluster, 5, || import_key(&workspace, 7)).await;
-        workspace.run_command(&format!("key disable {key_id} --allow-unconfirmed {APPROVAL}"));
-        fs::remove_file(workspace.get_path("plan")).unwrap();
-        workspace.deal_archive(source.get_directory());
-        workspace.run_command("backup restore run --plan plan 1 2 5");
-        let is_successful =
-            |command: String| workspace.build_command(&command).output().unwrap().status.success();
-        let is_enabled = is_successful(format!("backup restore enable --plan plan {APPROVAL}"));
-        let signs = is_successful(format!("sign default/other --digest {}", "5a".repeat(32)));
-        assert!(!(is_enabled && signs), "the public key of the disabled key signs");
-    }
+/// P10
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_keeps_the_disabling_of_an_unresolved_duplicate() {
+    let source = Workspace::new();
+    let source_cluster = source.start_cluster(5).await;
+    source.run_command(&(source.prepare_recovery_set() + " --waiting-period 1ms"));
+    source.open_import(&format!("scheme,public_key,name\n{ECDSA},{},other", compute_point(7)));
+    let shares = format!("private_key\n{}", format_scalar(7));
+    source.run_command(&source.prepare_dealing(1, "private-key", &shares, "dealings"));
+    source.run_import(0, "dealings");
+    source.run_command("backup export --archive archive");
+    drop(source_cluster);
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(12).await;
+    let (key_id, _) = lose_new_key(&workspace, &cluster, 5, || import_key(&workspace, 7)).await;
+    workspace.run_command(&format!("key disable {key_id} --allow-unconfirmed {APPROVAL}"));
+    let proposal = workspace.prepare_restore(source.get_directory());
+    workspace.expect_error(4, &proposal, &format!("the restricted key_id {key_id}"));
+    workspace.run_command(&format!("key enable {key_id} --allow-unconfirmed {APPROVAL}"));
+    workspace.run_command(&proposal);
 }

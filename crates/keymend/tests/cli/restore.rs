@@ -577,3 +577,21 @@ async fn parts_of_an_archive_restore_each_key_once() {
     let (_, error) = new.run_with_code(1, &new.prepare_restore(old.get_directory()));
     assert!(error.contains("60 are intact"), "{error}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_of_silent_drained_holders_is_planned_only_on_request() {
+    let (workspace, cluster) = Workspace::start_with_backup(9).await;
+    let key_id: keymend_protocol::KeyId = workspace.create_keys("")[0].parse().unwrap();
+    workspace.export_keys();
+    workspace.run_command(&format!("layout set-rate 0 {APPROVAL}"));
+    let layout = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
+    let holders = layout.select_holders(key_id.get_seed());
+    let node_ids = Vec::from_iter(holders[..3].iter().map(NodeId::to_string)).join(" ");
+    workspace.run_command(&format!("layout drain {node_ids} {APPROVAL}"));
+    for node_id in &holders[..3] {
+        cluster.kill_node(*node_id).await.unwrap();
+    }
+    let proposal = workspace.prepare_restore(workspace.get_directory()) + " --dry-run --timeout 5s";
+    workspace.expect_error(4, &proposal, "pass --ignore-former-holders");
+    workspace.expect_error(0, &format!("{proposal} --ignore-former-holders"), "The plan has 1 ");
+}

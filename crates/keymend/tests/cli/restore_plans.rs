@@ -610,3 +610,41 @@ async fn waiting_enabling_is_refused_after_the_freeze_of_a_duplicate() {
     let build_freeze = |key_id: &str| format!("freeze key {key_id} --operator-key operator-1.key");
     assert!(!submit_waiting_enabling(build_freeze).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn offline_disabling_turns_no_carried_disabling_into_a_hold() {
+    let (old, _old_cluster, new, _cluster) = start_clusters(5).await;
+    let old_id = old.create_keys("--name key").remove(0);
+    old.export_keys();
+    new.write_file("older.json", new.read_file("cluster.json"));
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.deal_plan(old.get_directory());
+    new.run_command("backup restore run --plan plan 1 2 5");
+    let key_id = get_key_id(&new, "key");
+    new.run_command(&format!(
+        "key disable {key_id} --allow-unconfirmed --offline --cluster older.json {APPROVAL}"
+    ));
+    old.run_command(&format!("key disable {old_id} {APPROVAL}"));
+    old.export_keys();
+    new.run_command(&new.prepare_restore(old.get_directory()));
+    new.run_command("cluster sync --cluster older.json --operator-key operator-1.key");
+    new.expect_error(1, &new.prepare_restore(old.get_directory()), "1 are intact");
+    new.expect_error(1, "sign default/key --message 00", "isabled");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_key_arrives_while_the_keys_of_a_restricted_namespace_cannot_be_listed() {
+    let (old, _old_cluster, new, cluster) = start_clusters(8).await;
+    old.create_keys("--name key");
+    old.export_keys();
+    let cosigner = new.run_command("cosigner keygen cosigner.key");
+    new.run_command(&format!("policy set --namespace cold --cosigner {cosigner} {APPROVAL}"));
+    let name: keymend_client::KeyName = "key".parse().unwrap();
+    let seed = name.derive_seed("default".parse().unwrap());
+    let holders = cluster.get_cluster_state().get_newest_layout().unwrap().select_holders(seed);
+    for node_id in cluster.get_node_ids().into_iter().filter(|node_id| !holders.contains(node_id)) {
+        cluster.kill_node(node_id).await.unwrap();
+    }
+    let proposal = new.prepare_restore(old.get_directory()) + " --dry-run --timeout 5s";
+    new.expect_error(4, &proposal, "restricted namespace cold");
+}

@@ -61,6 +61,10 @@ pub struct ProposeArguments {
     /// Restore only this part of the keys, such as 2/50, to limit the memory. Each part needs its own plan
     #[arg(long, default_value = "1/1", value_name = "NUMBER/COUNT")]
     part: ArchivePart,
+    /// Also plan the keys whose shares can be on silent nodes from which they were yet to move, such
+    /// as drained ones. Pass it only if those nodes are lost: the plan disables these keys
+    #[arg(long)]
+    ignore_former_holders: bool,
     #[command(flatten)]
     proposal: ProposalArguments,
 }
@@ -105,6 +109,7 @@ impl ProposeArguments {
             from_cluster: self.from_cluster,
             namespaces: self.namespace,
             part: self.part,
+            ignores_former_holders: self.ignore_former_holders,
         };
         let Outcome { report, result } =
             propose_restore(&session, &client, &archive, &scope, terms, &context.output).await?;

@@ -44,9 +44,11 @@ async fn interrupted_refresh_and_listing_continue_at_their_cursor() {
     );
     assert!(all.ends_with(&rest) && (1..800).contains(&rest.lines().count()), "{rest}");
 
+    // Some of these precede the cursor.
+    workspace.run_command("key create --scheme ed25519 --count 100 --timeout 4m");
     let report = workspace.run_json("key refresh --all --resume --timeout 4m");
     let [refreshed, skipped] = ["refreshed", "skipped"].map(|name| report[name].as_u64().unwrap());
-    assert!(refreshed > 0 && skipped > 0 && refreshed + skipped == 800, "{report}");
+    assert!(refreshed > 0 && skipped > 0 && refreshed + skipped == 900, "{report}");
     for line in all.lines().step_by(40) {
         assert_ne!(workspace.run_json(&format!("key show {}", &line[..80]))["version"], 1);
     }
