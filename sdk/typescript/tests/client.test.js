@@ -74,5 +74,6 @@ test("warns if its first call cannot update the cluster file", async () => {
   mkdirSync(clusterFile);
   const warning = once(process, "warning", { signal: globalThis.AbortSignal.timeout(settings.options.timeoutMs) });
   await outdatedClient.updateClusterFile();
+  rmSync(clusterFile, { recursive: true });
   assert.match((await warning)[0].message, /the cluster file is outdated/);
 });
