@@ -19,7 +19,7 @@ use crate::cluster::{
 use crate::entropy::EntropySource;
 use crate::erasure::Erasures;
 use crate::event::Event;
-use crate::health::{self, Health};
+use crate::health::{self, Health, ShareState};
 use crate::key::PackedEntry;
 use crate::keyring::WriteOwner;
 use crate::lifecycle::Lifecycle;
@@ -44,6 +44,8 @@ use crate::{
 
 /// A start reads this many entries ahead.
 const PREFETCH_COUNT: usize = 128;
+/// The inputs of a recovery within this time share one review of its progress.
+const RECOVERY_REVIEW_DELAY: Duration = Duration::from_millis(5);
 
 /// The settings of a node.
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +81,8 @@ pub struct Node {
     erasures: Erasures,
     health: Health,
     audit_witness: AuditWitness,
+    /// Whether a [`Timer::RecoveryReview`] is pending.
+    has_review_timer: bool,
 }
 
 /// The inputs and outputs.
@@ -105,6 +109,7 @@ impl Node {
             erasures: Erasures::default(),
             health: Health::default(),
             audit_witness: AuditWitness::default(),
+            has_review_timer: false,
             context,
         };
         // The map appends in constant time.
@@ -125,7 +130,7 @@ impl Node {
             node.dispatch_events();
         }
         node.reconciler.plan_range_pass(&node.context);
-        node.context.is_rebuilding = node.reconciler.has_rebuild_work();
+        node.context.is_rebuilding = node.reconciler.has_rebuild_work(&node.context);
         node.context.is_rebuild_link_bound = node.reconciler.is_rebuild_link_bound(&node.context);
         link::start_links(&mut node.context);
         node.dispatch_events();
@@ -152,7 +157,11 @@ impl Node {
         while let Some(timer) = self.context.timers.pop_due_timer(now) {
             let Self { context, reconciler, .. } = self;
             match timer {
-                Timer::Recovery(timer) => reconciler.handle_timer(context, timer),
+                Timer::Recovery(timer) => {
+                    reconciler.handle_timer(context, timer);
+                    self.schedule_recovery_review();
+                }
+                Timer::RecoveryReview => self.review_recovery(),
                 Timer::Signing(timer) => self.signing.handle_timer(context, timer),
                 Timer::Routing(timer) => self.routes.handle_timer(context, timer),
                 Timer::WaitingDealings => {
@@ -179,7 +188,10 @@ impl Node {
         }
         let Self { context, reconciler, .. } = self;
         match *result {
-            JobResult::Recovery(result) => reconciler.handle_result(context, *result),
+            JobResult::Recovery(result) => {
+                reconciler.handle_result(context, *result);
+                self.schedule_recovery_review();
+            }
             JobResult::Signing(cost, result) => self.signing.handle_result(context, cost, result),
             JobResult::Routing(result) => self.routes.handle_result(context, result),
             JobResult::Lifecycle(result) => {
@@ -210,7 +222,8 @@ impl Node {
         match write.owner {
             WriteOwner::None => {}
             WriteOwner::Recovery(write) => {
-                self.reconciler.handle_write(&mut self.context, write, is_durable)
+                self.reconciler.handle_write(&mut self.context, write, is_durable);
+                self.schedule_recovery_review();
             }
             WriteOwner::Lifecycle(write) => {
                 self.lifecycle.handle_write(&mut self.context, *write, is_durable)
@@ -628,7 +641,8 @@ impl Node {
                 self.lifecycle.handle_settle_message(context, reconciler, sender, message)
             }
             Message::Reconcile(message) => {
-                reconciler.handle_reconcile_message(context, sender, message)
+                reconciler.handle_reconcile_message(context, sender, message);
+                self.schedule_recovery_review();
             }
             Message::Erasure(message) => self.erasures.handle_message(context, sender, message),
             Message::Catalog(message) => self.catalog.handle_message(context, sender, message),
@@ -740,9 +754,35 @@ impl Node {
         self.signing.handle_message(&mut self.context, sender, message, is_recovered);
     }
 
+    /// Follows each input of the reconciler that can end a stage of the recovery.
+    fn schedule_recovery_review(&mut self) {
+        let Context { state, condition, is_rebuilding, .. } = &self.context;
+        if *state == NodeState::Serving
+            && (*is_rebuilding || condition.shares == ShareState::Recovering)
+            && !std::mem::replace(&mut self.has_review_timer, true)
+        {
+            self.context.start_timer(RECOVERY_REVIEW_DELAY, Timer::RecoveryReview);
+        }
+    }
+
+    /// R11: starts the seeds and the setups that have waited for a stage of the recovery, and announces
+    /// its end. The next tick would do the same up to a second later.
+    fn review_recovery(&mut self) {
+        self.has_review_timer = false;
+        let Self { context, reconciler, .. } = self;
+        let has_progressed = (context.is_rebuilding && !reconciler.has_rebuild_work(context))
+            || (context.is_rebuild_link_bound && !reconciler.is_rebuild_link_bound(context))
+            || (context.condition.shares == ShareState::Recovering
+                && reconciler.is_recovery_complete(context));
+        if has_progressed && context.state == NodeState::Serving {
+            self.health.announce_condition(context, reconciler);
+            self.maintain_signing();
+        }
+    }
+
     fn maintain_signing(&mut self) {
         let is_recovered = self.reconciler.is_recovery_complete(&self.context);
-        self.context.is_rebuilding = self.reconciler.has_rebuild_work();
+        self.context.is_rebuilding = self.reconciler.has_rebuild_work(&self.context);
         self.context.is_rebuild_link_bound = self.reconciler.is_rebuild_link_bound(&self.context);
         self.signing.handle_tick(&mut self.context, is_recovered);
     }
@@ -760,6 +800,7 @@ impl Node {
             erasures,
             health,
             audit_witness: _,
+            has_review_timer: _,
             catalog,
         } = self;
         NodeView {

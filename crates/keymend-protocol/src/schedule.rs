@@ -34,6 +34,8 @@ pub(crate) enum Timer {
     HolderCounts,
     /// A new scheme needs its nonces or setups before the next tick.
     SigningSetup,
+    /// A stage of the recovery may have ended.
+    RecoveryReview,
 }
 
 /// The output of a job, by the subsystem that started it.

@@ -4,6 +4,7 @@ use keymend_crypto::THRESHOLD;
 
 use super::Reconciler;
 use super::task::Task;
+use super::traffic::MIN_WINDOW_KEYS;
 use crate::api::KeyState;
 use crate::key::Stage;
 use crate::{Context, KeyId};
@@ -58,11 +59,17 @@ impl Reconciler {
 
     /// R11: returns whether this node is being rebuilt, and its link has shown no spare capacity.
     pub(crate) fn is_rebuild_link_bound(&self, context: &Context) -> bool {
-        self.has_rebuild_work() && self.traffic.may_be_saturated(context)
+        self.has_rebuild_work(context) && self.traffic.may_be_saturated(context)
     }
 
-    pub(crate) fn has_rebuild_work(&self) -> bool {
-        self.tracker.is_blank() && (self.range_pass.is_some() || self.has_pending_keys())
+    /// R11: returns whether the rebuild can use more of this node's link or cores. It cannot while it
+    /// only waits for the last answers on a link that has shown spare capacity.
+    pub(crate) fn has_rebuild_work(&self, context: &Context) -> bool {
+        let awaits_answers = self.range_pass.is_some() || !self.unreported_ranges.is_empty();
+        self.tracker.is_blank()
+            && (self.has_unrequested_ranges()
+                || self.has_pending_keys()
+                || (awaits_answers && self.traffic.get_window(context) <= MIN_WINDOW_KEYS))
     }
 
     pub(super) fn has_pending_keys(&self) -> bool {

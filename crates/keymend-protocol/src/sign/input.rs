@@ -16,7 +16,7 @@ pub(crate) enum SigningTimer {
     /// Queued requests may have expired.
     Queue,
     /// The next paced job of an ECDSA setup or pool may start.
-    PairJobs,
+    PairJobs(super::scheme::PairJobKind),
 }
 
 #[allow(clippy::large_enum_variant, reason = "a job's result is boxed as a whole")]

@@ -348,12 +348,15 @@ fn no_attempt_fails_or_waits_while_the_setups_are_replaced() {
     assert_eq!((fixture.count_attempts(), count_awaited_refills(&messages)), (300, 0));
 }
 
-/// R9: the node with the highest ID gets the offers of all its peers at once.
+/// R9: the node with the highest ID gets the offers of all its peers at once, while its cores are busy.
 #[test]
 fn paces_the_setups_that_no_request_needs() {
     let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
     fixture.take_messages();
     fixture.cluster.restart_node(NodeId(5));
+    for _ in 0..8 {
+        fixture.cluster.with_node(NodeId(5), |node| node.record_core_wait(SECOND / 1000));
+    }
     let is_reply = |(.., message): &Envelope| matches!(message, SignMessage::Setup { step, .. } if matches!(**step, SetupStep::Reply(_)));
     let mut times_ms = Vec::new();
     for time_ms in 0..3000 {

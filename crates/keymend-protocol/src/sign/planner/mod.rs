@@ -155,7 +155,7 @@ impl Planner {
             SigningTimer::DeferredPoint(key) => self.schemes.send_deferred_point(context, &key),
             SigningTimer::Seeds => self.schemes.handle_seed_timer(context),
             SigningTimer::Queue => self.expire_requests(context),
-            SigningTimer::PairJobs => self.schemes.resume_pair_jobs(context),
+            SigningTimer::PairJobs(kind) => self.schemes.resume_pair_jobs(context, kind),
             SigningTimer::Coordination(signing_id) => self.resume_coordination(context, signing_id),
         }
         self.handle_reports(context);

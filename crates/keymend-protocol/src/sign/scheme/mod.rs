@@ -26,6 +26,7 @@ use std::time::Duration;
 
 use keymend_crypto::Curve;
 
+pub(crate) use self::background::PairJobKind;
 pub use self::method::Method;
 use super::input::SigningResult;
 use super::interface::{Aggregate, AggregateError, Progress, Report};
@@ -126,7 +127,7 @@ impl Schemes {
             SchemeResult::Setup(result) => self.finish_setup_job(context, result),
             SchemeResult::Refill(result) => self.finish_refill_job(context, result),
             SchemeResult::Paced(cost, result) => {
-                self.start_pause(context, cost);
+                self.start_pause(context, cost, &result);
                 self.handle_result(context, *result);
             }
             SchemeResult::EcdsaRound(result) => self.finish_round(context, result),

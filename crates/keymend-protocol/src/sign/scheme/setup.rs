@@ -17,7 +17,7 @@ use keymend_crypto::ecdsa::{
 
 use rand::RngExt;
 
-use super::{SchemeResult, Schemes};
+use super::{PairJobKind, SchemeResult, Schemes};
 use crate::encoding::hash_parts;
 use crate::entropy::Purpose;
 use crate::health::ShareState;
@@ -349,7 +349,7 @@ impl Schemes {
 
     /// Starts the queued job of the setup with `peer_id`, if there is one that may start.
     pub(super) fn start_setup_job(&mut self, context: &mut Context, peer_id: NodeId) {
-        let (now, has_free_slot) = (context.get_now(), self.pacer.has_free_slot());
+        let (now, has_free_slot) = (context.get_now(), self.pacer.is_slot_free(PairJobKind::Setup));
         let is_eligible = context.has_link(peer_id) && !self.is_quarantined(context, peer_id);
         let pairing = self.get_or_insert_pairing(peer_id);
         let SetupStage::Queued(work) = &pairing.stage else { return };
@@ -384,15 +384,19 @@ impl Schemes {
         };
         // R9: a request that waits only lifts the pacing. A returning zone needs hundreds of setups.
         let urgency = match *work {
-            _ if is_paced => Urgency::Reserve,
             Work::Finish(..) => Urgency::Awaited,
             _ => Urgency::Surplus,
         };
-        self.start_pair_job(context, peer_id, urgency, work.estimate_cost(), move || {
+        let cost = work.estimate_cost();
+        let run_step = move || {
             let result =
                 work.run(&pair_context, kind, &mut entropy.create_generator(Purpose::EcdsaSetup));
             SchemeResult::Setup(SetupResult { peer_id, serial, result })
-        });
+        };
+        match is_paced {
+            true => self.start_paced_job(context, peer_id, PairJobKind::Setup, cost, run_step),
+            false => self.start_pair_job(context, peer_id, urgency, cost, run_step),
+        }
     }
 
     pub(super) fn finish_setup_job(&mut self, context: &mut Context, job: SetupResult) {

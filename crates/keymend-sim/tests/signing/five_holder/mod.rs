@@ -2,6 +2,7 @@
 
 mod fallback;
 mod holder;
+mod returning_zone;
 mod seeds;
 
 use std::time::Duration;

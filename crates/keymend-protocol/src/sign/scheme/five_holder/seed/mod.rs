@@ -22,6 +22,7 @@ use super::{FiveHolderMessage, FiveHolderResult};
 use crate::api::NodeState;
 use crate::entropy::Purpose;
 use crate::key::KeyRecord;
+use crate::schedule::TimerId;
 use crate::sign::SigningTimer;
 use crate::sign::scheme::SchemeResult;
 use crate::{BootId, Context, EcdsaMode, IncarnationDigest, Instant, KeyId, NodeId};
@@ -29,9 +30,11 @@ use crate::{BootId, Context, EcdsaMode, IncarnationDigest, Instant, KeyId, NodeI
 /// The changes of this period share one update per subscriber, so the message count does not grow
 /// with the number of nodes that return together.
 const BATCH_DELAY: Duration = Duration::from_millis(200);
+/// S6: this many rounds can follow each other sooner than that. A new process needs 3.
+const ROUND_BURST: u32 = 8;
 /// R9: one slice of about 1 ms examines this many entries, and the next follows after this delay.
 const ENTRIES_PER_SLICE: usize = 4096;
-const SLICE_DELAY: Duration = Duration::from_millis(5);
+const SLICE_DELAY: Duration = Duration::from_millis(2);
 
 /// The seeds that this process holds or distributes. None of them is ever stored.
 #[derive(Default)]
@@ -48,7 +51,10 @@ pub(super) struct Seeds {
     pub(super) refreshed_keys: BTreeMap<KeyId, Instant>,
     /// The subscribers that the current round of updates has yet to serve.
     round: Vec<NodeId>,
-    has_timer: bool,
+    /// When the next slice is due.
+    timer: Option<(Instant, TimerId)>,
+    /// When the rounds so far would have ended, at one per [`BATCH_DELAY`].
+    budget_used_until: Instant,
     has_job: bool,
     /// The first refresh during the current job, for each triple that this node owns.
     refresh_times: BTreeMap<MemberPair, Instant>,
@@ -100,7 +106,7 @@ impl Seeds {
                 context.send_message(node_id, FiveHolderMessage::SeedRetirement(retired));
             }
         }
-        if !self.has_timer {
+        if self.timer.is_none() {
             self.publish_changes(context);
         }
     }
@@ -187,7 +193,7 @@ impl Seeds {
         if needs_reply {
             self.send_cursor(context, sender, false);
         }
-        self.start_timer(context, BATCH_DELAY);
+        self.schedule_round(context);
     }
 
     pub(super) fn accept_update(
@@ -233,7 +239,7 @@ impl Seeds {
     }
 
     pub(super) fn handle_timer(&mut self, context: &mut Context) {
-        self.has_timer = false;
+        self.timer = None;
         self.publish_changes(context);
     }
 
@@ -243,18 +249,40 @@ impl Seeds {
         for (members, time) in std::mem::take(&mut self.refresh_times) {
             self.publisher.record_refresh(members, time);
         }
-        self.start_timer(context, Duration::ZERO);
+        match self.timer {
+            None => self.start_timer(context, Duration::ZERO),
+            Some(_) => self.schedule_round(context),
+        }
     }
 
+    /// Starts the next round at once if the whole cell has answered, since a batch then gains nothing.
+    fn schedule_round(&mut self, context: &mut Context) {
+        let has_answered = |node_id: &NodeId| {
+            !self.publisher.needs_cursor(*node_id) && find_boot_id(context, *node_id).is_some()
+        };
+        let is_due = self.round.is_empty()
+            && !self.has_job
+            && self.budget_used_until < context.get_now() + ROUND_BURST * BATCH_DELAY
+            && context.links.get_cell_peers().iter().all(has_answered);
+        self.start_timer(context, if is_due { Duration::ZERO } else { BATCH_DELAY });
+    }
+
+    /// Keeps a timer that is due earlier.
     fn start_timer(&mut self, context: &mut Context, delay: Duration) {
-        if !std::mem::replace(&mut self.has_timer, true) {
-            context.start_timer(delay, SigningTimer::Seeds);
+        let deadline = context.get_now() + delay;
+        if let Some((_, timer_id)) = self.timer.take_if(|(due_at, _)| *due_at > deadline) {
+            context.cancel_timer(timer_id);
         }
+        self.timer
+            .get_or_insert_with(|| (deadline, context.start_timer(delay, SigningTimer::Seeds)));
     }
 
     /// Sends one slice of the current round of updates, or of a new one.
     fn publish_changes(&mut self, context: &mut Context) {
         if self.round.is_empty() {
+            let now = context.get_now();
+            self.budget_used_until = (self.budget_used_until.max(now) + BATCH_DELAY)
+                .min(now + (ROUND_BURST + 1) * BATCH_DELAY);
             self.publisher.announce_delivered_seeds();
             self.start_generation(context);
             self.round = self.publisher.list_due_subscribers().collect();
@@ -269,7 +297,10 @@ impl Seeds {
                 context.send_message(node_id, FiveHolderMessage::SeedUpdate(Box::new(update)));
             }
         }
-        self.start_timer(context, if self.round.is_empty() { BATCH_DELAY } else { SLICE_DELAY });
+        match self.round.is_empty() {
+            true => self.schedule_round(context),
+            false => self.start_timer(context, SLICE_DELAY),
+        }
     }
 
     /// Samples the missing seeds in a job, and all seeds if their replacement is due.

@@ -1,0 +1,105 @@
+//! R9, R11: a returning node waits for no tick and no pause while the cores are idle.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use keymend_protocol::message::Message;
+use keymend_protocol::sign::five_holder::SeedCursor;
+use keymend_sim::Verdict;
+
+use super::*;
+
+const NODE_COUNT: u32 = 12;
+/// Each node is in this many triples.
+const SEED_COUNT: usize = 55;
+const ZONE: [NodeId; 4] = [NodeId(3), NodeId(6), NodeId(9), NodeId(12)];
+
+/// Returns a cluster whose jobs take 1 ms, and its keys.
+fn start_cluster() -> (Cluster, Vec<CertifiedRecord>) {
+    let job_time = Duration::from_millis(1);
+    let options = ClusterOptions { node_count: NODE_COUNT, job_time, ..build_options() };
+    let mut cluster = Cluster::start(options);
+    let keys = (0..40).map(|_| cluster.create_key(Scheme::EcdsaSecp256k1)).collect();
+    cluster.run_for(DISTRIBUTION_TIME);
+    (cluster, keys)
+}
+
+/// Returns the time until `condition` holds on each of `node_ids`.
+fn measure_wait(
+    cluster: &mut Cluster,
+    node_ids: &[NodeId],
+    condition: impl Fn(&keymend_protocol::Node) -> bool,
+) -> Duration {
+    let start = cluster.get_time();
+    while !node_ids.iter().all(|node_id| condition(cluster.get_node(*node_id))) {
+        assert!(cluster.get_time() < start + 10 * DISTRIBUTION_TIME);
+        cluster.run_for(Duration::from_millis(2));
+    }
+    cluster.get_time() - start
+}
+
+#[test]
+fn replacements_are_ready_without_a_tick() {
+    for node_ids in [&[NodeId(1)][..], &[NodeId(12)], &ZONE] {
+        let (mut cluster, _) = start_cluster();
+        node_ids.iter().for_each(|node_id| cluster.destroy_node(*node_id));
+        cluster.run_for(DISTRIBUTION_TIME);
+        node_ids.iter().for_each(|node_id| cluster.replace_node(*node_id));
+        let duration = measure_wait(&mut cluster, node_ids, |node| {
+            node.get_status().is_ready_with_all_peers()
+        });
+        assert!(duration < Duration::from_millis(200), "{node_ids:?}: {duration:?}");
+    }
+}
+
+#[test]
+fn five_holders_sign_a_few_round_trips_after_their_return() {
+    type RestoreNode = fn(&mut Cluster, NodeId);
+    let all_nodes: Vec<_> = (1..=NODE_COUNT).map(NodeId).collect();
+    let cases: [(&[NodeId], RestoreNode); 3] = [
+        (&ZONE, Cluster::replace_node),
+        (&ZONE, Cluster::restart_node),
+        (&all_nodes, Cluster::restart_node),
+    ];
+    for (index, (node_ids, restore_node)) in cases.into_iter().enumerate() {
+        let (mut cluster, keys) = start_cluster();
+        node_ids.iter().for_each(|node_id| cluster.crash_node(*node_id));
+        for node_id in node_ids {
+            cluster.run_for(Duration::from_millis(70));
+            restore_node(&mut cluster, *node_id);
+        }
+        let duration =
+            measure_wait(&mut cluster, node_ids, |node| node.count_triple_seeds() == SEED_COUNT);
+        assert!(duration < Duration::from_millis(100), "case {index}: {duration:?}");
+        cluster.run_for(Duration::from_millis(20));
+        let last_id = node_ids.last().unwrap();
+        let key = keys.iter().find(|key| key.record.holders.contains(last_id)).unwrap();
+        let count = count_five_holder_signatures(&mut cluster, key.record.holders[0], key);
+        assert!(count >= 9, "case {index}: {count} of 10 had 5 signers");
+    }
+}
+
+/// S6: a corrupt peer opens a new subscription every millisecond.
+#[test]
+fn new_subscriptions_cause_a_bounded_rate_of_updates() {
+    let (mut cluster, _) = start_cluster();
+    let (owner, corrupt) = (NodeId(1), NodeId(2));
+    let update_count = Rc::new(RefCell::new(0));
+    let counter = Rc::clone(&update_count);
+    cluster.set_frame_hook(move |sender, recipient, frame| {
+        if let Message::Sign(SignMessage::FiveHolder(FiveHolderMessage::SeedUpdate(_))) =
+            frame.message
+        {
+            *counter.borrow_mut() += u32::from((sender, recipient) == (owner, corrupt));
+        }
+        Verdict::Deliver
+    });
+    for subscription in 100..4100 {
+        let cursor = SeedCursor { subscription, generation: 0 };
+        let message = FiveHolderMessage::SeedCursor { cursor, needs_reply: false };
+        assert!(cluster.inject_message(corrupt, owner, message));
+        cluster.run_for(Duration::from_millis(1));
+    }
+    let update_count = update_count.take();
+    assert!((20..=30).contains(&update_count), "{update_count} updates in 4 s");
+}
