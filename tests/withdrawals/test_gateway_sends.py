@@ -517,7 +517,9 @@ def test_permanent_internal_error_blocks_other_payments_only_for_the_timeout(ser
         service.chain.eth.send_raw_transaction(data["signed"])
     service.chain.provider.make_request("evm_mine", [])
     failed_hash = service.send_transaction(data["transaction"]).get("result")
-    if not is_delivered:
+    if is_delivered:
+        service.expect_error(data["transaction"] | {"gas": hex(30_000)}, -32000, "nonce_used")
+    else:
         service.expect_error(data["transaction"], -32000, "nonce_taken")
         failed_hash = service.withdraw_with_retries(failed)
     service.assert_paid_once([withdrawal, failed], [transaction_hash, failed_hash])

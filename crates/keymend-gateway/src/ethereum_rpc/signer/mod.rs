@@ -211,13 +211,15 @@ impl Signer {
         let is_own = |payment: &Payment| {
             payment.call_id == call.id && payment.effect_hash == call.compute_effect_hash()
         };
-        if call.is_repetition && payments.clone().any(|p| Some(p.compute_hash()) != previous_hash) {
+        if payments.clone().any(|p| Some(p.compute_hash()) != previous_hash) {
             // The chain can have mined any transaction with the nonce, not only its owner.
             let own_hashes = payments.clone().filter(|p| is_own(p)).map(Payment::compute_hash);
             let other_hashes = own_hashes.filter(|hash| Some(*hash) != previous_hash);
             for hash in Vec::from_iter(previous_hash.into_iter().chain(other_hashes)) {
                 if node.is_mined(hash).await? {
-                    return Ok(Some(hash));
+                    let owner = format!("this call's transaction {hash}");
+                    return (call.is_repetition.then_some(Some(hash)))
+                        .ok_or_else(|| RpcError::nonce_used(nonce, owner));
                 }
             }
         }
