@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::batch::map_chunks;
 use crate::cluster::View;
+use crate::dealing_reports::Exclusions;
 use crate::endpoint::{Endpoint, Reachability};
 use crate::{Client, Error, Key, Result};
 
@@ -276,11 +277,10 @@ impl Client {
             if !endpoint.confirm_reachable(MAX_ANSWER_AGE).await {
                 return Err(Error::Unreachable(*node_id));
             }
-            drop(reports.request_report(&endpoint));
-            Ok(())
+            Ok((*node_id, reports.request_report(&endpoint).await))
         };
-        futures_util::future::try_join_all(holders.iter().map(check_holder)).await?;
-        reports.get_exclusions().check_holders(holders)
+        let reports = futures_util::future::try_join_all(holders.iter().map(check_holder)).await?;
+        Exclusions::from_reports(reports).check_holders(holders)
     }
 
     /// Fails if `request`, first sent `age` ago, is a creation whose holders cannot finish it.

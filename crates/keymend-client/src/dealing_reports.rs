@@ -63,6 +63,11 @@ impl DealingReports {
 }
 
 impl Exclusions {
+    /// Uses `reports` even if some have expired while the others arrived.
+    pub(crate) fn from_reports(reports: impl IntoIterator<Item = (NodeId, Arc<Report>)>) -> Self {
+        Self(reports.into_iter().collect())
+    }
+
     pub(crate) fn can_deal(&self, node_id: NodeId) -> bool {
         self.0.get(&node_id).is_none_or(|report| report.can_deal)
     }

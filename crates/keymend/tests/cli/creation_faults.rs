@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex};
 
+use keymend_client::{Client, Error};
 use keymend_protocol::{KeyId, NodeId};
 use keymend_testbed::{ClusterOptions, Listener, LocalCluster};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
@@ -40,6 +41,12 @@ async fn creates_keys_while_two_data_volumes_are_full() {
         prlimit(Some(pid), Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
     }
     assert_eq!(create_keys(&workspace, &cluster), [0; 100]);
+    // A bulk refresh defers a key at this error, also while its client has no current report.
+    let get_path = |name| workspace.get_path(name);
+    let client = Client::from_files(get_path("cluster.json"), get_path("client.key")).unwrap();
+    client.connect_all().await;
+    let result = client.check_dealing_holders(&FAULTY_NODES).await;
+    assert!(matches!(result, Err(Error::CannotDeal(_))), "{result:?}");
 }
 
 /// The source addresses whose connections each proxy discards.
