@@ -19,7 +19,7 @@ use serde_json::json;
 use tokio::task::JoinError;
 
 use super::cosigner::read_prepared_batch;
-use super::key::reference::{KeyReference, resolve_key_ids};
+use super::key::reference::{KeyReference, look_up_key_ids};
 use super::payload::{DerivationArguments, PayloadArguments, parse_tweak_name, select_payload};
 use super::transaction::TransactionArguments;
 use crate::context::Context;
@@ -36,6 +36,8 @@ const BATCH_SIZE: usize = 64;
 const CONCURRENCY: usize = 4;
 
 type SignRow = (RequestId, SignArguments);
+/// A row of a batch, whose key's lookup can have failed.
+type BatchRow = (RequestId, keymend_client::Result<SignArguments>);
 type ChunkResults = Vec<keymend_client::Result<SignatureOutput>>;
 
 #[derive(Debug, Args)]
@@ -86,8 +88,14 @@ impl Arguments {
             (Some(path), _) => {
                 let (references, builders): (Vec<_>, Vec<_>) =
                     read_table(path, &BATCH_SCHEMA, parse_row)?.into_iter().unzip();
-                let key_ids = resolve_key_ids(context, &references).await?;
-                builders.into_iter().zip(key_ids).map(|(build, key_id)| build(key_id)).collect()
+                let key_ids = look_up_key_ids(context, &references, self.prepare).await?;
+                let rows = builders.into_iter().zip(key_ids).map(|(build, key_id)| build(key_id));
+                if !self.prepare {
+                    return sign_rows(context, &context.create_client()?, &Vec::from_iter(rows))
+                        .await;
+                }
+                rows.map(|(request_id, arguments)| Ok((request_id, arguments?)))
+                    .collect::<Result<_>>()?
             }
             (None, key_id) => {
                 let reference = key_id.expect("clap requires key_id, --batch or --prepared");
@@ -105,9 +113,6 @@ impl Arguments {
             let batch = client.prepare_batch_with_ids(rows)?;
             return context.output.print_result(&batch, serde_json::to_string_pretty(&batch)?);
         }
-        if self.batch.is_some() {
-            return sign_rows(context, &client, &rows).await;
-        }
         let (request_id, arguments) = rows[0].clone();
         print_signature(context, &rows[0], client.sign_with_id(request_id, arguments).await, false)
     }
@@ -123,7 +128,7 @@ struct SignatureReport<'a> {
     result: Option<&'a SignatureBody>,
 }
 
-fn build_row(request_id: Option<RequestId>, arguments: SignArguments) -> SignRow {
+fn build_row<T>(request_id: Option<RequestId>, arguments: T) -> (RequestId, T) {
     (request_id.unwrap_or_else(|| RequestId(rand::random())), arguments)
 }
 
@@ -134,14 +139,26 @@ async fn sign_prepared_file(context: &Context, path: &Path, cosignatures: &[Stri
     let request_ids = batch.get_items().iter().map(|item| item.request_id);
     match request_ids.zip(batch.list_arguments().cloned()).collect::<Vec<_>>().as_slice() {
         [row] => print_signature(context, row, results.swap_remove(0), true),
-        rows => print_results(context, rows, stream::iter([Ok(results)])).await,
+        rows => {
+            let rows =
+                Vec::from_iter(rows.iter().map(|(id, arguments)| (*id, Ok(arguments.clone()))));
+            print_results(context, &rows, stream::iter([Ok(results)])).await
+        }
     }
 }
 
-async fn sign_rows(context: &Context, client: &Client, rows: &[SignRow]) -> Result<()> {
-    let sign_chunk = |chunk: &[SignRow]| {
+async fn sign_rows(context: &Context, client: &Client, rows: &[BatchRow]) -> Result<()> {
+    let sign_chunk = |chunk: &[BatchRow]| {
         let (client, chunk) = (client.clone(), chunk.to_vec());
-        tokio::spawn(async move { client.sign_batch_with_ids(chunk).await })
+        tokio::spawn(async move {
+            let items =
+                chunk.iter().filter_map(|(id, arguments)| Some((*id, arguments.clone().ok()?)));
+            let mut results = client.sign_batch_with_ids(items.collect()).await.into_iter();
+            let take_result = |(_, arguments): BatchRow| {
+                arguments.and_then(|_| results.next().expect("each item has a result"))
+            };
+            chunk.into_iter().map(take_result).collect()
+        })
     };
     let results = stream::iter(rows.chunks(BATCH_SIZE)).map(sign_chunk).buffered(CONCURRENCY);
     print_results(context, rows, results).await
@@ -163,7 +180,7 @@ fn print_signature(
 /// Prints one line for each of `rows`, as the chunks of `results` arrive.
 async fn print_results(
     context: &Context,
-    rows: &[SignRow],
+    rows: &[BatchRow],
     mut results: impl Stream<Item = Result<ChunkResults, JoinError>> + Unpin,
 ) -> Result<()> {
     let progress = context.output.start_progress("signing", rows.len());
@@ -172,8 +189,12 @@ async fn print_results(
     let mut is_retryable = false;
     while let Some(chunk) = results.next().await {
         for (result, (request_id, arguments)) in chunk?.into_iter().zip(&mut remaining_rows) {
-            match result {
-                Ok(output) => {
+            match arguments
+                .as_ref()
+                .map_err(Clone::clone)
+                .and_then(|arguments| Ok((arguments, result?)))
+            {
+                Ok((arguments, output)) => {
                     let body = SignatureBody::new(arguments, &output)?;
                     context.output.write_result(
                         &mut stdout,
@@ -207,8 +228,10 @@ async fn print_results(
     }
 }
 
-/// Returns the row's key, and a function that builds the row from that key's ID.
-fn parse_row(row: &Row) -> Result<(KeyReference, impl FnOnce(KeyId) -> SignRow + use<>)> {
+/// Returns the row's key, and a function that builds the row from that key's lookup.
+fn parse_row(
+    row: &Row,
+) -> Result<(KeyReference, impl FnOnce(keymend_client::Result<KeyId>) -> BatchRow + use<>)> {
     let merkle_root = row.parse_optional("merkle_root", parse_hex)?.map(Hex);
     let reference = row.parse_required("key_id", str::parse)?;
     let payload = select_payload(
@@ -219,7 +242,10 @@ fn parse_row(row: &Row) -> Result<(KeyReference, impl FnOnce(KeyId) -> SignRow +
         row.parse_optional("derivation_path", parse_derivation_path)?.unwrap_or_default();
     let tweak = parse_tweak(row.parse_optional("tweak", parse_tweak_name)?, merkle_root.as_ref())?;
     let request_id = row.parse_optional("request_id", parse_request_id)?;
-    Ok((reference, move |key_id| {
-        build_row(request_id, SignArguments { key_id, payload, derivation_path, tweak })
+    Ok((reference, move |key_id: keymend_client::Result<KeyId>| {
+        build_row(
+            request_id,
+            key_id.map(|key_id| SignArguments { key_id, payload, derivation_path, tweak }),
+        )
     }))
 }

@@ -181,3 +181,12 @@ async fn refuses_whatever_a_copy_would_lose() {
     workspace.write_file("node-1/node.toml", workspace.read_file("node-1/old.toml"));
     expect_refusal("the same key");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_of_another_user_are_not_resealed() {
+    let workspace = Workspace::new();
+    let _cluster = prepare_cluster(&workspace).await;
+    // Only root can give a file away. For other users, a link leads to a file of root.
+    run_shell(&workspace, "chown 61234 node-1/data/shares || ln -sfn / node-1/data/shares");
+    workspace.expect_error(2, RESEAL, "run this command with `sudo -u");
+}

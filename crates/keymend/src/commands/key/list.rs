@@ -40,7 +40,14 @@ impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let cursor = const_hex::decode(self.cursor.as_deref().unwrap_or_default().trim());
         let (cursor, client) = (cursor.context("--cursor")?, context.create_client()?);
-        let mut scan = client.resume_scan(self.namespace, &cursor)?;
+        let mut scan = match client.resume_scan(self.namespace, &cursor) {
+            // The cursor can name a layout that the cluster file lacks.
+            Err(error) if error.is_retryable() => {
+                client.sync_cluster_state().await?;
+                client.resume_scan(self.namespace, &cursor)?
+            }
+            result => result?,
+        };
         let (initial_cursor, mut undetermined_count) = (scan.get_cursor(), 0);
         let result = self.print_keys(context, &mut scan, &mut undetermined_count).await;
         let unresolved_ids = match result.map_err(anyhow::Error::downcast::<Error>) {

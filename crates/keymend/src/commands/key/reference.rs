@@ -36,8 +36,20 @@ impl KeyReference {
     }
 }
 
-/// Returns the ID of each reference. Only names need the cluster, and the permission `read`.
+/// Returns the ID of each reference, and fails at the first name that it cannot look up.
 pub async fn resolve_key_ids(context: &Context, references: &[KeyReference]) -> Result<Vec<KeyId>> {
+    let results = look_up_key_ids(context, references, true).await?;
+    Ok(results.into_iter().collect::<Result<_, _>>()?)
+}
+
+/// Returns a result for each reference, or with `stops_at_error` the first error.
+///
+/// Only names need the cluster, and the permission `read`.
+pub async fn look_up_key_ids(
+    context: &Context,
+    references: &[KeyReference],
+    stops_at_error: bool,
+) -> Result<Vec<keymend_client::Result<KeyId>>> {
     let names: BTreeSet<_> = (references.iter())
         .filter_map(|reference| match reference {
             KeyReference::Id(_) => None,
@@ -48,17 +60,19 @@ pub async fn resolve_key_ids(context: &Context, references: &[KeyReference]) -> 
     if !names.is_empty() {
         let client =
             context.create_client().context("a key name needs a client; an ID does not")?;
-        let fetch_key_id = async |(namespace, name)| {
-            let key = client.get_key_by_name(namespace, name).await;
-            let key = key.with_context(|| format!("cannot look up {namespace}/{name}"))?;
-            anyhow::Ok(((namespace, name), key.record.key_id))
-        };
+        let fetch_key_id =
+            async |(namespace, name)| match client.get_key_by_name(namespace, name).await {
+                Err(error) if stops_at_error => {
+                    Err(error).with_context(|| format!("cannot look up {namespace}/{name}"))
+                }
+                result => Ok(((namespace, name), result.map(|key| key.record.key_id))),
+            };
         let lookups = stream::iter(names).map(fetch_key_id);
         key_ids = lookups.buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT).try_collect().await?;
     }
     let get_key_id = |reference: &KeyReference| match reference {
-        KeyReference::Id(key_id) => *key_id,
-        KeyReference::Name(namespace, name) => key_ids[&(*namespace, name)],
+        KeyReference::Id(key_id) => Ok(*key_id),
+        KeyReference::Name(namespace, name) => key_ids[&(*namespace, name)].clone(),
     };
     Ok(references.iter().map(get_key_id).collect())
 }

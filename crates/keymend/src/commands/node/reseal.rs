@@ -1,12 +1,15 @@
 //! `keymend node reseal`.
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use keymend_api::describe_program;
 use keymend_node::{Config, NodeError, SealingKeySource, reseal_node};
-use keymend_store::StoreError;
+use keymend_store::{SHARE_FILE_NAME, StoreError};
+use rustix::process::geteuid;
 use serde_json::json;
 
 use super::ConfigArguments;
@@ -25,6 +28,7 @@ impl Arguments {
     pub fn run(self, context: &Context) -> Result<()> {
         let config = Config::load_file(self.config.config)?;
         let old_config = Config::load_file(self.old_config).context("--old-config")?;
+        check_file_owner(&config)?;
         let key_count = reseal_node(&config, &old_config.sealing_key).map_err(add_advice)?;
         let source = match &config.sealing_key {
             SealingKeySource::File(path) => format!("the file {path:?}"),
@@ -37,6 +41,19 @@ impl Arguments {
         };
         context.output.print_result(&json!({ "resealed_key_count": key_count }), text)
     }
+}
+
+/// The resealed files belong to this process's user, and no other can read them.
+fn check_file_owner(config: &Config) -> Result<()> {
+    let (path, user_id) = (config.data_directory.join(SHARE_FILE_NAME), geteuid().as_raw());
+    // `reseal_node` reports a file that it cannot open.
+    let owner_id = fs::metadata(&path).map_or(user_id, |metadata| metadata.uid());
+    ensure!(
+        owner_id == user_id,
+        "{path:?} belongs to user {owner_id}, who could not read the files that user {user_id} writes; \
+         run this command with `sudo -u '#{owner_id}'`"
+    );
+    Ok(())
 }
 
 fn add_advice(error: NodeError) -> anyhow::Error {

@@ -44,3 +44,19 @@ async fn each_command_acts_on_the_key_of_a_name() {
     workspace.run_command(&format!("key enable default/cold/1 {APPROVAL}"));
     workspace.run_command(&format!("sign {cold_id} --message 00"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unknown_name_fails_only_its_rows_of_a_batch() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.create_keys("--name hot");
+    // The first chunk of 64 rows has no known name.
+    let rows = "default/absent,01\n".repeat(65) + "default/hot,02\ndefault/absent,03\n";
+    workspace.write_file("batch.csv", format!("key_id,message\n{rows}"));
+    let (output, message) = workspace.run_with_code(4, "sign --batch batch.csv --json");
+    assert!(message.contains("66 of 67 rows failed"), "{message}");
+    for (index, line) in output.lines().take(67).enumerate() {
+        assert!(line.contains(if index == 65 { "\"hot\"" } else { "key_not_found" }), "{line}");
+    }
+    workspace.expect_error(1, "sign --batch batch.csv --prepare", "cannot look up default/absent");
+}

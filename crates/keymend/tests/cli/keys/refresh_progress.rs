@@ -2,7 +2,7 @@
 
 use keymend_protocol::NodeId;
 
-use crate::support::{TIMEOUT, Workspace, wait_until};
+use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
 
 const PROGRESS_FILE: &str = "keymend-refresh.progress";
 
@@ -81,4 +81,21 @@ async fn resumed_refresh_skips_no_key_of_another_run() {
     cluster.replace_node(NodeId(3)).await.unwrap();
     cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
     assert_eq!(count_skipped("--all"), 0, "after a replacement");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn listing_continues_at_a_cursor_whose_layout_the_cluster_file_lacks() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(6).await;
+    workspace.write_file("old.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&format!("layout drain 6 {APPROVAL}"));
+    workspace.run_command("layout status --watch");
+    workspace.run_command(&format!("layout retire {APPROVAL}"));
+    workspace.run_command("key create --scheme ed25519 --count 5");
+    let path = |name| workspace.get_path(name);
+    let client =
+        keymend_client::Client::from_files(path("cluster.json"), path("client.key")).unwrap();
+    let cursor = const_hex::encode(client.scan_keys(None).unwrap().get_cursor().unwrap());
+    let keys = workspace.run_command(&format!("key list --cluster old.json --cursor {cursor}"));
+    assert_eq!(keys.lines().count(), 5);
 }
