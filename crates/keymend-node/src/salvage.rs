@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use keymend_protocol::KeyId;
-use keymend_protocol::cluster::ClusterState;
+use keymend_protocol::cluster::{ClusterState, KeyStatus};
 use keymend_protocol::key::{HeldVersion, KeyEntry, Stage, VersionId};
 use keymend_store::inspect::read_share_files;
 use keymend_store::{SealingKey, WriteOperation};
@@ -47,6 +47,8 @@ pub struct SalvageReport {
     pub conflicting_keys: BTreeSet<KeyId>,
     /// The destroyed keys whose shares were left out, because the node has their erasure certificate.
     pub erased_keys: BTreeSet<KeyId>,
+    /// The destroyed keys whose shares were taken, because the node has no certificate of their erasure.
+    pub destroyed_keys: BTreeSet<KeyId>,
 }
 
 /// Merges the shares in `sources`, data directories or share files of the same node in any order,
@@ -139,6 +141,8 @@ pub fn salvage_shares(
         *entry = merged;
     }
     (report.source_key_count, report.salvaged_key_count) = (source_keys.len(), salvaged_keys.len());
+    let is_destroyed = |key_id: &KeyId| cluster.get_key_status(key_id) == KeyStatus::Destroyed;
+    report.destroyed_keys = salvaged_keys.iter().copied().filter(is_destroyed).collect();
 
     // D1: damage or zeros may hold a newer share than the salvaged one, and become readable again.
     report.has_set_file_aside = store.may_have_unloaded_records() && !salvaged_keys.is_empty();

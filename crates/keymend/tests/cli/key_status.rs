@@ -356,36 +356,30 @@ impl Workspace {
     }
 }
 
-mod known_issues {
-    use super::*;
+/// T7: the replacement has never run, so it has no certificate. The salvage must omit or name the key.
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_into_a_blank_replacement_omits_or_names_an_erased_key() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let key = format!("{key_id} {APPROVAL}");
+    workspace.run_command("cluster status --wait=5m");
+    wait_until("node 1 has its share", || count_held_keys(&workspace, 1) == 1);
+    std::fs::copy(workspace.get_path("node-1/data/shares"), workspace.get_path("backup")).unwrap();
+    workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1ms"));
+    workspace.run_command(&format!("key destroy {key}"));
+    workspace.wait_for_erasure(&key_id);
 
-    /// T7: the replacement has never run, so it has no certificate. The salvage must omit or name the key.
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a salvage silently reinstalls an erased key")]
-    async fn salvage_into_a_blank_replacement_omits_or_names_an_erased_key() {
-        let workspace = Workspace::new();
-        let cluster = workspace.start_cluster(5).await;
-        let key_id = workspace.run_command("key create --scheme ed25519");
-        let key = format!("{key_id} {APPROVAL}");
-        workspace.run_command("cluster status --wait=5m");
-        wait_until("node 1 has its share", || count_held_keys(&workspace, 1) == 1);
-        std::fs::copy(workspace.get_path("node-1/data/shares"), workspace.get_path("backup"))
-            .unwrap();
-        workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1ms"));
-        workspace.run_command(&format!("key destroy {key}"));
-        workspace.wait_for_erasure(&key_id);
-
-        let approval = crate::fencing::prepare_replacement(&workspace, &cluster, 1).await;
-        workspace.run_with_code(0, &format!("{approval} {APPROVAL} --accept-key-loss --offline"));
-        workspace.write_file("node-1/cluster.json", workspace.read_file("cluster.json"));
-        let salvage =
-            "node salvage backup --source-sealing-key old-1/sealing.key --config node-1/node.toml";
-        let (output, warnings) = workspace.run_with_code(0, &format!("{salvage} --json"));
-        let report: serde_json::Value = serde_json::from_str(&output).unwrap();
-        let is_named = output.contains(&key_id) || warnings.contains(&key_id);
-        assert!(
-            report["salvaged_key_count"].as_u64().unwrap() == 0 || is_named,
-            "known issue: a salvage silently reinstalls an erased key: {output}{warnings}"
-        );
-    }
+    let approval = crate::fencing::prepare_replacement(&workspace, &cluster, 1).await;
+    workspace.run_with_code(0, &format!("{approval} {APPROVAL} --accept-key-loss --offline"));
+    workspace.write_file("node-1/cluster.json", workspace.read_file("cluster.json"));
+    let salvage =
+        "node salvage backup --source-sealing-key old-1/sealing.key --config node-1/node.toml";
+    let (output, warnings) = workspace.run_with_code(0, &format!("{salvage} --json"));
+    let report: serde_json::Value = serde_json::from_str(&output).unwrap();
+    let is_named = output.contains(&key_id) || warnings.contains(&key_id);
+    assert!(
+        report["salvaged_key_count"].as_u64().unwrap() == 0 || is_named,
+        "a salvage silently reinstalls an erased key: {output}{warnings}"
+    );
 }

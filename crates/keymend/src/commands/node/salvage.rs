@@ -62,6 +62,13 @@ impl Arguments {
                 crate::output::format_list(&report.erased_keys)
             ));
         }
+        if !report.destroyed_keys.is_empty() {
+            context.output.print_note(format_args!(
+                "warning: these keys are destroyed, and their shares were salvaged because a cancellation may still \
+                 need them: {}; the holders erase them again, at the latest one waiting period after all run",
+                crate::output::format_list(&report.destroyed_keys)
+            ));
+        }
         if let Some((key_id, problem)) = report.invalid_keys.first_key_value() {
             let message = format!(
                 "{} keys of the source do not verify, for example key_id {key_id}: {problem}; check \
