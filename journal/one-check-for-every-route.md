@@ -6,6 +6,8 @@ A change reaches the nodes as a command's own submission, as another command's l
 with a certified entry that only a file has. Only the first had every check, and the last had none. Model testers showed ten bugs with that cause,
 among them an erased key and fenced holders.
 
+The rules for destructions, acceptances of key loss and diverged histories were later replaced: see [lost changes](lost-changes.md).
+
 ## Design
 
 `plan_routed_change` is the only check. The route changes only this:

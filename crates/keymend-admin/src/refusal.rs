@@ -94,13 +94,14 @@ pub enum Refusal {
         "the cluster file has changes that no reachable node has, and that were not delivered. \
          {reasons}. If they were abandoned, run `keymend cluster sync --discard-withheld`. If the \
          nodes lost them in a restore, remove each cause and repeat `keymend cluster sync`, or start \
-         the nodes with this file, which fences every incarnation that it replaces"
+         the nodes with this file, which completes its destructions and fences every incarnation that \
+         it replaces"
     )]
     WithheldChanges { reasons: String },
     #[error(
         "nothing was discarded: the nodes lack the committed change {change}, which needs the \
          certificates of the withheld entries. {reasons}. Remove each cause and run `keymend \
-         cluster sync`, or start the nodes with this file. Either completes its destructions and \
+         cluster sync`, or start the nodes with this file, which completes its destructions and \
          fences every incarnation that it replaces. To abandon that change, continue with a \
          cluster file from before these entries"
     )]
@@ -113,12 +114,18 @@ pub enum Refusal {
          `keymend cluster override-lock {entry}`"
     )]
     FailedLock { entry: ChangeDigest, reason: String, destroyed_keys: Vec<KeyId> },
-    #[error("it destroys key_id {key_id}, and another change has cancelled that")]
-    CancelledDestruction { key_id: KeyId },
+    #[error(
+        "the nodes have the change {digest} of the same subject, which its approvers did not know"
+    )]
+    ConcurrentChange { digest: ChangeDigest },
     #[error("it follows the policy of change {policy}, which is withheld")]
     WithheldPolicy { policy: ChangeDigest },
-    #[error("it destroys key_id {key_id}, so only {command} completes it")]
-    UnrequestedDestruction { key_id: KeyId, command: &'static str },
+    #[error(
+        "it destroys key_id {}, so only `keymend key destroy` completes it. A newer cluster file can \
+         have its cancellation, so synchronize those first",
+        format_list(key_ids)
+    )]
+    UnrequestedDestruction { key_ids: Vec<KeyId> },
     #[error("the operators have abandoned the entry {entry} with `keymend cluster override-lock`")]
     OverriddenEntry { entry: ChangeDigest },
     #[error(

@@ -7,6 +7,7 @@ mod control;
 pub(crate) mod fencing;
 pub(crate) mod hosts;
 pub(crate) mod outdated_state;
+pub(crate) mod outranked;
 pub(crate) mod preconditions;
 pub(crate) mod retirement;
 pub(crate) mod rotation;
@@ -51,13 +52,30 @@ pub struct CheckedChange {
 pub(crate) enum Route {
     /// This command submits it.
     Submission,
-    /// An earlier command has left it in the cluster file, without a commit.
-    ClusterFile,
+    /// The cluster file has it, and it needs a new entry. `was_committed` says that the file has an
+    /// entry for it, which is withheld or still locked.
+    ClusterFile { was_committed: bool },
     /// An interrupted command has left it in an entry that voters have locked.
     Lock,
     /// The cluster file has its certified entry, which the nodes have lost, as in a restore. It was
     /// checked against their state unless that `has_diverged` since.
     LostEntry { has_diverged: bool },
+}
+
+impl Route {
+    /// Returns the part of `change` that must follow from `state`.
+    pub(crate) fn select_checked_records(self, change: &Change, state: &ClusterState) -> Change {
+        match self {
+            Self::Submission => change.clone(),
+            Self::Lock | Self::ClusterFile { was_committed: false } => {
+                schedule::exclude_late_cancellations(change, state)
+            }
+            Self::ClusterFile { was_committed: true } | Self::LostEntry { .. } => {
+                let effective = outranked::exclude_outranked_records(change, state);
+                schedule::exclude_late_cancellations(&effective, state)
+            }
+        }
+    }
 }
 
 /// What takes effect before a change, in the same delivery.
@@ -85,15 +103,20 @@ pub fn plan_change(
     now_ms: u64,
 ) -> Result<CheckedChange, Refusal> {
     let predecessors = Predecessors::new(&snapshot.state);
-    plan_routed_change(snapshot, &predecessors, signed, Route::Submission, overrides, now_ms)
+    let (route, own_change) = (Route::Submission, signed.parse_body()?);
+    plan_routed_change(snapshot, &predecessors, signed, route, Some(&own_change), overrides, now_ms)
 }
 
 /// Like [`plan_change`], for a change on any `route` that follows `predecessors`.
+///
+/// T8: only the acceptances of key loss in `own_change`, which the running command submits, count.
+/// Those of a delayed change were given for nodes and shares that may have returned since.
 pub(crate) fn plan_routed_change(
     snapshot: &ClusterSnapshot,
     predecessors: &Predecessors,
     signed: &SignedChange,
     route: Route,
+    own_change: Option<&Change>,
     overrides: Overrides,
     now_ms: u64,
 ) -> Result<CheckedChange, Refusal> {
@@ -115,26 +138,23 @@ pub(crate) fn plan_routed_change(
     match (route, &change) {
         (Route::LostEntry { has_diverged: false }, _) => {}
         // T6: the operators have accepted its omissions with `--allow-omissions`.
-        (Route::ClusterFile, Change::Rotation { .. }) => {}
+        (Route::ClusterFile { .. }, Change::Rotation { .. }) => {}
         (Route::Lock | Route::LostEntry { .. }, Change::Rotation { .. }) => {
             rotation::check_omitted_nodes(&change, state)?
         }
-        (Route::Submission, _) => check_records(snapshot, state, &change, overrides, now_ms)?,
         _ => {
-            let mut others = schedule::exclude_late_cancellations(&change, state);
-            if route == Route::ClusterFile {
-                others = schedule::exclude_early_cancellations(others, state);
-            }
-            check_records(snapshot, state, &others, overrides, now_ms)?
+            let checked = route.select_checked_records(&change, state);
+            check_records(snapshot, state, &checked, overrides, now_ms)?
         }
     }
+    let consented = replace_acceptances(&change, own_change);
     // T3: the process of a lost confirmation has ended, so that has no effect.
     let is_confirmation = |record: &Record| matches!(record, Record::ConfirmState(_));
     if !is_lost || !change.get_records().iter().all(is_confirmation) {
-        check_node_evidence(snapshot, &change)?;
+        check_node_evidence(snapshot, &consented)?;
     }
     let mut accepted_risks =
-        Vec::from_iter(check_fencing(snapshot, &change, &predecessors.fencings)?);
+        Vec::from_iter(check_fencing(snapshot, &consented, &predecessors.fencings)?);
     host_result?;
     match cluster_status {
         // These concern what the submitter could know.
@@ -155,8 +175,19 @@ pub(crate) fn plan_routed_change(
         }
         check_expiry(signed, now_ms)?;
     }
-    accepted_risks.extend(check_concurrent_fencings(snapshot, &change)?);
+    accepted_risks.extend(check_concurrent_fencings(snapshot, &consented)?);
     Ok(CheckedChange { change, accepted_risks })
+}
+
+/// Returns `change` with the acceptances of key loss of `own_change` instead of its own.
+fn replace_acceptances(change: &Change, own_change: Option<&Change>) -> Change {
+    let mut consented = change.clone();
+    if let Change::Records { records, .. } = &mut consented {
+        let own_records = own_change.map(Change::get_records).unwrap_or_default();
+        records.retain(|record| !record.is_risk_acceptance());
+        records.extend(own_records.iter().filter(|record| record.is_risk_acceptance()).cloned());
+    }
+    consented
 }
 
 /// Checks those preconditions of `signed` that a later submission is unlikely to meet otherwise.

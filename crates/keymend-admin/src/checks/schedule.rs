@@ -96,24 +96,6 @@ pub(super) fn exclude_late_cancellations(change: &Change, state: &ClusterState) 
     others
 }
 
-/// T7: returns `change` without its enablings that follow a schedule or destruction which `state`
-/// lacks. They outrank those when an outdated file delivers them. They enable no key whose status is `Disabled`.
-pub(super) fn exclude_early_cancellations(mut change: Change, state: &ClusterState) -> Change {
-    let is_early_cancellation = |record: &Record| {
-        let Record::KeyStatus(key) = record else { return false };
-        let expected = state.propose_key_status(key.key_id, key.status);
-        key.status == KeyStatus::Enabled
-            && state.get_key_status(&key.key_id) != KeyStatus::Disabled
-            && matches!(expected, Record::KeyStatus(next) if next.sequence < key.sequence)
-    };
-    if !is_adoption(&change)
-        && let Change::Records { records, .. } = &mut change
-    {
-        records.retain(|record| !is_early_cancellation(record));
-    }
-    change
-}
-
 /// Returns each key whose destruction `change` schedules, with the end of its waiting period.
 pub(crate) fn list_schedules(change: &Change) -> impl Iterator<Item = (KeyId, u64)> {
     let records = change.get_records();

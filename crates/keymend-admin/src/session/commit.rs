@@ -208,7 +208,8 @@ impl Session {
         };
         let changes: Vec<_> = changes.iter().filter(is_new).cloned().collect();
         let (Origin::Submission, Some(signed)) = (origin, changes.first()) else {
-            return self.require_delayed_changes(&changes, Route::ClusterFile, intent).await;
+            let select_route = |digest: &ChangeDigest| self.select_file_route(digest);
+            return self.require_delayed_changes(&changes, select_route, intent).await;
         };
         // The entry can lack an uncommitted change that the voters have refused.
         let listed: BTreeSet<_> = entry.parse_entry()?.changes.into_iter().collect();
@@ -233,7 +234,7 @@ impl Session {
         intent: Intent<'_>,
     ) -> Result<()> {
         let entry = entry.compute_digest();
-        if let Err(error) = self.require_delayed_changes(changes, Route::Lock, intent).await {
+        if let Err(error) = self.require_delayed_changes(changes, |_| Route::Lock, intent).await {
             let bodies = Vec::from_iter(changes.iter().flat_map(SignedChange::parse_body));
             let destroyed_keys = bodies.iter().flat_map(list_destroyed_keys).collect();
             let reason = format_error(&error);
@@ -247,12 +248,18 @@ impl Session {
     async fn require_delayed_changes(
         &self,
         changes: &[SignedChange],
-        route: Route,
+        select_route: impl Fn(&ChangeDigest) -> Route,
         intent: Intent<'_>,
     ) -> Result<()> {
         let mut predecessors = Predecessors::new(&self.get_state());
-        let errors =
-            self.check_delayed_changes(&mut predecessors, changes, |_| route, intent).await;
+        let errors = self
+            .check_delayed_changes(
+                &mut predecessors,
+                changes,
+                |digest, _| select_route(digest),
+                intent,
+            )
+            .await;
         errors.into_values().next().map_or(Ok(()), Err)
     }
 }

@@ -4,11 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keymend_types::cluster::{Change, KeyStatus, Record, SignedChange};
+use keymend_types::cluster::{Change, ClusterState, KeyStatus, Record, SignedChange};
 use keymend_types::{ChangeDigest, KeyId};
 
 use super::Session;
 use crate::checks::fencing::list_fenced_nodes;
+use crate::checks::outranked::exclude_outranked_records;
 use crate::checks::schedule::list_schedules;
 use crate::checks::{Predecessors, Route, plan_routed_change};
 use crate::{Error, Overrides, Refusal, Result, get_unix_time_ms};
@@ -18,31 +19,28 @@ use crate::{Error, Overrides, Refusal, Result, get_unix_time_ms};
 pub(super) enum Intent<'a> {
     /// To deliver the cluster file.
     Sync,
-    /// Likewise, but without its destructions.
-    SyncWithoutDestructions,
     /// To submit this change.
     Change(&'a Change),
-    /// None of these.
+    /// Neither of these.
     Other,
 }
 
-impl Intent<'_> {
-    /// P10: an erasure cannot be undone, so no command completes one as a side effect. Whoever
-    /// interrupts `key destroy` before its commit may have meant to keep the key.
-    fn check_destructions(self, change: &Change, route: Route) -> Result<(), Refusal> {
-        let requested = match self {
-            Self::Sync if route != Route::Lock => return Ok(()),
-            Self::Change(own) => list_destroyed_keys(own).collect(),
-            _ => BTreeSet::new(),
-        };
-        let command = match route {
-            Route::Lock => "`keymend key destroy`",
-            _ => "`keymend cluster sync`",
-        };
-        match list_destroyed_keys(change).find(|key_id| !requested.contains(key_id)) {
-            Some(key_id) => Err(Refusal::UnrequestedDestruction { key_id, command }),
-            None => Ok(()),
-        }
+impl<'a> Intent<'a> {
+    fn get_change(self) -> Option<&'a Change> {
+        if let Self::Change(own) = self { Some(own) } else { None }
+    }
+
+    /// P10: fails if this command was not asked to destroy all of `key_ids`. An erasure cannot be
+    /// undone, and neither a lock nor a cluster file shows whether a cancellation has followed it.
+    pub(super) fn check_destructions(
+        self,
+        key_ids: impl Iterator<Item = KeyId>,
+    ) -> Result<(), Refusal> {
+        let requested =
+            BTreeSet::from_iter(self.get_change().into_iter().flat_map(list_destroyed_keys));
+        let key_ids = Vec::from_iter(key_ids.filter(|key_id| !requested.contains(key_id)));
+        ensure!(key_ids.is_empty(), Refusal::UnrequestedDestruction { key_ids });
+        Ok(())
     }
 }
 
@@ -62,7 +60,7 @@ impl Session {
         &self,
         predecessors: &mut Predecessors,
         changes: &[SignedChange],
-        select_route: impl Fn(&Change) -> Route,
+        select_route: impl Fn(&ChangeDigest, &Change) -> Route,
         intent: Intent<'_>,
     ) -> BTreeMap<ChangeDigest, Error> {
         let (mut pending, mut errors) = (Vec::new(), BTreeMap::new());
@@ -81,7 +79,8 @@ impl Session {
         loop {
             let (pending_count, mut failed) = (pending.len(), Vec::new());
             for (signed, change) in pending {
-                let (digest, route) = (signed.compute_digest(), select_route(&change));
+                let digest = signed.compute_digest();
+                let route = select_route(&digest, &change);
                 match self.add_delayed_change(predecessors, signed, &change, route, intent).await {
                     Ok(()) => drop(errors.remove(&digest)),
                     Err(error) => {
@@ -106,7 +105,10 @@ impl Session {
         route: Route,
         intent: Intent<'_>,
     ) -> Result<()> {
-        intent.check_destructions(change, route)?;
+        // A lost entry's destruction can be cancelled by a later entry of the same delivery.
+        if !matches!(route, Route::LostEntry { .. }) {
+            intent.check_destructions(list_destroyed_keys(change))?;
+        }
         let mut snapshot = self.create_snapshot();
         self.add_share_risk(&mut snapshot, predecessors.fencings.iter().chain([change])).await;
         if list_schedules(change).next().is_some() {
@@ -115,9 +117,11 @@ impl Session {
         let fence_running = self.may_fence_running(change, intent);
         let overrides = Overrides { fence_running, skip_host_check: true, ..Overrides::default() };
         let plan_change = |snapshot: &_| {
-            plan_routed_change(snapshot, predecessors, signed, route, overrides, get_unix_time_ms())
+            let (own_change, now_ms) = (intent.get_change(), get_unix_time_ms());
+            plan_routed_change(snapshot, predecessors, signed, route, own_change, overrides, now_ms)
         };
         let mut checked = plan_change(&snapshot)?;
+        self.check_ancestry(signed, change, route, &predecessors.state)?;
         let is_fencing = !list_fenced_nodes(change.get_records(), &snapshot.state).is_empty();
         if is_fencing {
             self.announce_fencing(&mut snapshot, signed, change).await?;
@@ -126,7 +130,7 @@ impl Session {
         let mut state = predecessors.state.clone();
         let refusal = state.merge_changes(std::slice::from_ref(signed)).refused.pop();
         // The voters have verified the changes of an entry, which can list omitted ones (T14).
-        if route == Route::ClusterFile {
+        if matches!(route, Route::ClusterFile { .. }) {
             refusal.map_or(Ok(()), |(_, error)| Err(error))?;
             // T13: entry 0 orders none of its changes, so such a restriction would never be in force.
             let is_outranked = change.is_restriction()
@@ -140,17 +144,41 @@ impl Session {
         Ok(())
     }
 
-    /// T8: returns whether `change` may fence nodes that still answer. Its approvers have accepted any
-    /// loss on those, or this command has `--fence-running` for them.
+    /// Returns the route of the change `digest` of the cluster file, if it needs a new entry.
+    pub(super) fn select_file_route(&self, digest: &ChangeDigest) -> Route {
+        let was_committed = self.ancestry.as_ref().is_some_and(|file| file.is_committed(digest));
+        Route::ClusterFile { was_committed }
+    }
+
+    /// P10: fails if `signed`, whose body is `change`, would replace a record of `state` that its
+    /// approvers did not know.
+    fn check_ancestry(
+        &self,
+        signed: &SignedChange,
+        change: &Change,
+        route: Route,
+        state: &ClusterState,
+    ) -> Result<(), Refusal> {
+        let follows_state = matches!(route, Route::Lock | Route::LostEntry { has_diverged: false });
+        let ancestry =
+            self.ancestry.as_ref().filter(|_| !follows_state && !change.is_restriction());
+        let Some(ancestry) = ancestry else { return Ok(()) };
+        let effective = match route {
+            Route::ClusterFile { was_committed: false } => change.clone(),
+            _ => exclude_outranked_records(change, state),
+        };
+        let unknown = ancestry.find_unknown_change(signed, effective.get_records(), state);
+        unknown.map_or(Ok(()), |digest| Err(Refusal::ConcurrentChange { digest }))
+    }
+
+    /// T8: returns whether this command has `--fence-running` for each node that `change` fences.
     fn may_fence_running(&self, change: &Change, intent: Intent<'_>) -> bool {
         let (records, state) = (change.get_records(), self.get_state());
         let is_waived = |node_id| match intent {
             Intent::Change(own) => list_fenced_nodes(own.get_records(), &state).contains(node_id),
             _ => true,
         };
-        list_fenced_nodes(records, &state).iter().all(|node_id| {
-            records.contains(&Record::AcceptKeyLoss(*node_id))
-                || (self.overrides.fence_running && is_waived(node_id))
-        })
+        let node_ids = list_fenced_nodes(records, &state);
+        node_ids.iter().all(|node_id| self.overrides.fence_running && is_waived(node_id))
     }
 }

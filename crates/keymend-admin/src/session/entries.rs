@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keymend_types::ChangeDigest;
 use keymend_types::cluster::{Admission, Change, ClusterState, KeyStatus, Record, SignedChange};
+use keymend_types::{ChangeDigest, KeyId};
 
 use super::Session;
 use super::delayed::{Intent, list_destroyed_keys};
 use super::withheld::is_replacement;
 use crate::Refusal;
-use crate::checks::fencing::list_fenced_nodes;
 use crate::checks::{Predecessors, Route};
 use crate::text::format_error;
 
@@ -28,65 +27,33 @@ pub(super) struct CheckedEntries {
 }
 
 impl Session {
-    /// P10: returns the destructions that `state` lacks and that the merged state cancels, with the reasons.
-    pub(super) fn list_cancelled_destructions(
-        &self,
-        state: &ClusterState,
-    ) -> BTreeMap<ChangeDigest, String> {
-        let changes = self.initial_state.get_changes().iter();
-        let missing = changes.filter(|(digest, _)| !state.get_changes().contains_key(digest));
-        let describe_cancellation = |(digest, signed): (&ChangeDigest, &SignedChange)| {
-            let key_id = list_destroyed_keys(&signed.parse_body().ok()?)
-                .find(|key_id| self.initial_state.get_key_status(key_id) != KeyStatus::Destroyed)?;
-            Some((*digest, Refusal::CancelledDestruction { key_id }.to_string()))
-        };
-        missing.filter_map(describe_cancellation).collect()
-    }
-
-    /// T8: returns the certified replacements that accept any loss, and whose old incarnation answers.
-    /// That acceptance predates a restore, so it is no consent to fence the restored node.
-    fn list_running_fencings(&self, nodes: &Self) -> BTreeMap<ChangeDigest, String> {
-        let state = nodes.get_state();
-        let describe_fencing = |(digest, signed): (&ChangeDigest, &SignedChange)| {
-            if state.get_changes().contains_key(digest) || !self.initial_state.is_committed(digest)
-            {
-                return None;
-            }
-            let (change, statuses) =
-                (signed.parse_body().ok()?, &nodes.get_cluster_status()?.statuses);
-            let node_id =
-                list_fenced_nodes(change.get_records(), &state).into_iter().find(|node_id| {
-                    statuses.contains_key(node_id)
-                        && change.get_records().contains(&Record::AcceptKeyLoss(*node_id))
-                })?;
-            Some((*digest, Refusal::RunningNode { node_id }.to_string()))
-        };
-        self.initial_state.get_changes().iter().filter_map(describe_fencing).collect()
-    }
-
     /// Selects the certified entries that `nodes` lack and that can be delivered.
     ///
-    /// P10: a cancelled destruction passes only if the deliverable entries also have its cancellation.
+    /// P10: together they destroy no key that `intent` does not name. So a destruction passes if the
+    /// nodes or a deliverable entry have its cancellation.
     pub(super) async fn select_file_entries(
         &self,
         nodes: &Self,
         intent: Intent<'_>,
     ) -> CheckedEntries {
-        let mut withheld = self.list_running_fencings(nodes);
-        let cancelled = self.list_cancelled_destructions(&nodes.get_state());
+        let (node_state, mut withheld) = (nodes.get_state(), BTreeMap::new());
         loop {
             let checked = self.check_file_entries(nodes, intent, withheld.clone()).await;
-            let state = &checked.predecessors.state;
-            let is_cancellation_missing = |digest: &&ChangeDigest| {
-                let change = state.get_changes().get(*digest).map(SignedChange::parse_body);
-                change.iter().flatten().flat_map(list_destroyed_keys).any(|key_id| {
-                    state.get_key_status(&key_id) == KeyStatus::Destroyed
-                        && self.initial_state.get_key_status(&key_id) != KeyStatus::Destroyed
-                })
+            let becomes_destroyed = |key_id: &KeyId| {
+                checked.predecessors.state.get_key_status(key_id) == KeyStatus::Destroyed
+                    && node_state.get_key_status(key_id) != KeyStatus::Destroyed
             };
-            let mut digests = cancelled.keys().filter(|digest| !withheld.contains_key(*digest));
-            let Some(digest) = digests.find(is_cancellation_missing) else { return checked };
-            withheld.insert(*digest, cancelled[digest].clone());
+            let initial_count = withheld.len();
+            for signed in &checked.items {
+                let Ok(change) = signed.parse_body() else { continue };
+                let key_ids = list_destroyed_keys(&change).filter(becomes_destroyed);
+                if let Err(refusal) = intent.check_destructions(key_ids) {
+                    withheld.insert(signed.compute_digest(), refusal.to_string());
+                }
+            }
+            if withheld.len() == initial_count {
+                return checked;
+            }
         }
     }
 
@@ -135,11 +102,11 @@ impl Session {
                 status.statuses.values().any(|node| node.locked_entry == Some(digest))
             });
             // A locked entry has never taken effect. Yet no rotation or policy with a certificate expires.
-            let select_route = |change: &Change| {
+            let select_route = |_: &ChangeDigest, change: &Change| {
                 let can_expire = !matches!(change, Change::Rotation { .. })
                     && (!change.is_pending_kind() || is_replacement(change));
                 match is_locked && can_expire {
-                    true => Route::ClusterFile,
+                    true => Route::ClusterFile { was_committed: true },
                     false => Route::LostEntry { has_diverged },
                 }
             };

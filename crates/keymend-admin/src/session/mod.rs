@@ -1,5 +1,6 @@
 //! The exchange of cluster state between an operator and the nodes.
 
+mod ancestry;
 mod attestation;
 mod cancellation;
 mod commit;
@@ -12,6 +13,8 @@ mod evidence;
 mod exposure;
 mod fencing;
 mod publication;
+#[cfg(test)]
+mod restore_model;
 mod submission;
 mod sync;
 mod withheld;
@@ -29,6 +32,7 @@ use keymend_types::NodeId;
 use keymend_types::cluster::{Change, ClusterState, Record, SignedChange};
 use parking_lot::Mutex;
 
+use self::ancestry::Ancestry;
 pub use self::delivery::Delivery;
 pub use self::sync::describe_locked_entries;
 pub use self::withheld::copy_genesis;
@@ -86,6 +90,8 @@ pub struct Session {
     cluster_status: Option<Arc<ClusterStatus>>,
     /// The merged state at the time of the status query.
     initial_state: Arc<ClusterState>,
+    /// Present if this session has only the nodes' state, and checks the changes of a cluster file.
+    ancestry: Option<Arc<Ancestry>>,
     share_risks: Arc<Mutex<ShareRisks>>,
     opened_at: Instant,
     /// The wall clock also advances while the machine is suspended.
@@ -122,6 +128,7 @@ impl Session {
             adoptions: Vec::new(),
             options,
             cluster_status: status.map(Arc::new),
+            ancestry: None,
             share_risks: Arc::default(),
             opened_at: Instant::now(),
             query_started_at_ms: 0,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keymend_api::ClusterFile;
-use keymend_types::cluster::{ClusterState, SignedChange};
+use keymend_types::cluster::{Change, ClusterState, SignedChange};
 use keymend_types::{ChangeDigest, NodeId};
 
 use super::commit::Origin;
@@ -20,19 +20,22 @@ const MAX_ENTRY_BYTES: usize = keymend_api::MAX_BODY_BYTES / 4;
 
 impl Session {
     /// Sends each reachable node what it lacks. With an operator among `keys`, first finishes a locked
-    /// entry and commits every uncommitted change. What no node has yet is checked again.
+    /// entry and commits every uncommitted change. What no node has yet is checked again,
+    /// and a destruction is withheld.
     ///
     /// The result is an error unless every node then has the state of the cluster file.
     pub async fn sync_nodes(&self, keys: &[impl OperatorKey]) -> (Delivery, Result<()>) {
         self.run_sync_passes(keys, Intent::Sync).await
     }
 
-    /// P10: like [`Self::sync_nodes`], but withholds each destruction that only the cluster file has.
-    pub async fn sync_without_destructions(
+    /// P10: like [`Self::sync_nodes`], but also delivers the cluster file's destructions of the keys
+    /// that `destruction` destroys. That change itself is not submitted.
+    pub async fn repeat_destruction(
         &self,
+        destruction: &Change,
         keys: &[impl OperatorKey],
     ) -> (Delivery, Result<()>) {
-        self.run_sync_passes(keys, Intent::SyncWithoutDestructions).await
+        self.run_sync_passes(keys, Intent::Change(destruction)).await
     }
 
     async fn run_sync_passes(
@@ -80,6 +83,7 @@ impl Session {
         if let (Err(error), false) = (&commit_result, file_changes.withheld.is_empty()) {
             self.report_warning(format_error(error));
         }
+        self.report_undelivered_restrictions(&file_changes);
         let result = (session.save_state())
             .and_then(|()| file_changes.require_deliverable())
             .and_then(|()| session.check_dropped_changes(None))
@@ -102,7 +106,7 @@ impl Session {
     ///
     /// This session must not be used afterwards, since it would add them again.
     pub async fn discard_withheld_changes(self) -> Result<Option<String>> {
-        let file_changes = self.check_file_changes(Intent::SyncWithoutDestructions).await;
+        let file_changes = self.check_file_changes(Intent::Sync).await;
         let is_clean = file_changes.withheld.is_empty() && self.check_dropped_changes(None).is_ok();
         let Some(path) = self.options.cluster_file.as_ref().filter(|_| !is_clean) else {
             return Ok(None);
@@ -142,7 +146,7 @@ impl Session {
                 changes.push(own.clone());
             }
         }
-        if matches!(intent, Intent::Sync | Intent::SyncWithoutDestructions) {
+        if matches!(intent, Intent::Sync) {
             changes.extend(nodes.list_forced_changes());
         }
         // T13: a change that follows a restriction of its subject ends it.

@@ -6,12 +6,13 @@ use keymend_client::Client;
 use keymend_types::cluster::{Change, ClusterState, KeyStatus, Record, SignedChange};
 use keymend_types::{ChangeDigest, KeyId};
 
-use super::delayed::{Intent, list_destroyed_keys};
+use super::ancestry::Ancestry;
+use super::delayed::Intent;
 use super::entries::{CheckedEntries, has_policy};
 use super::{Session, SessionOptions};
-use crate::checks::Route;
 use crate::checks::preconditions::check_against_state;
 use crate::cluster_status::ClusterStatus;
+use crate::description::quote_change;
 use crate::text::format_error;
 use crate::{Refusal, Result, get_unix_time_ms};
 
@@ -99,18 +100,22 @@ impl Session {
     /// Checks each change of the cluster file that no reachable node has, with or without an entry.
     pub(super) async fn check_file_changes(&self, intent: Intent<'_>) -> FileChanges {
         let Some(nodes) = self.open_node_session().await else { return FileChanges::default() };
+        self.select_deliverable_changes(nodes, intent).await
+    }
+
+    /// Checks each change of the merged state that the state of `nodes` lacks.
+    pub(super) async fn select_deliverable_changes(
+        &self,
+        mut nodes: Self,
+        intent: Intent<'_>,
+    ) -> FileChanges {
+        nodes.ancestry = Some(Ancestry::new(&self.initial_state, &nodes.get_state()).into());
         let CheckedEntries { mut predecessors, mut items, mut withheld } =
             self.select_file_entries(&nodes, intent).await;
         let entries = self.initial_state.list_log_changes().filter(|signed| signed.is_entry());
         let mut dropped_entries: BTreeSet<_> = entries.map(SignedChange::compute_digest).collect();
         dropped_entries.retain(|digest| predecessors.state.get_log_entry(digest).is_none());
         let certified_state = predecessors.state.clone();
-        let mut cancelled_keys = BTreeSet::new();
-        for (digest, reason) in self.list_cancelled_destructions(&certified_state) {
-            let change = self.initial_state.get_changes()[&digest].parse_body();
-            cancelled_keys.extend(change.iter().flat_map(list_destroyed_keys));
-            withheld.entry(digest).or_insert(reason);
-        }
         // The changes of the remaining entries count as uncommitted, so their restrictions still spread.
         let mut undelivered = Vec::new();
         for (digest, signed) in self.initial_state.get_changes() {
@@ -120,18 +125,12 @@ impl Session {
                 undelivered.push(signed.clone());
             }
         }
+        let select_route = |digest: &ChangeDigest, _: &Change| nodes.select_file_route(digest);
         let errors = nodes
-            .check_delayed_changes(&mut predecessors, &undelivered, |_| Route::ClusterFile, intent)
+            .check_delayed_changes(&mut predecessors, &undelivered, select_route, intent)
             .await;
         withheld.extend(errors.iter().map(|(digest, error)| (*digest, format_error(error))));
-        // P10: the nodes have such a destruction, or an outdated file can deliver it.
-        let cancels_destruction = |change: &Change| {
-            is_cancellation(change, &certified_state)
-                || list_cancellation_keys(change)
-                    .iter()
-                    .any(|key_id| cancelled_keys.contains(key_id))
-        };
-        self.withhold_policy_successors(&undelivered, cancels_destruction, &mut withheld);
+        self.withhold_policy_successors(&undelivered, &certified_state, &mut withheld);
         // Only retired operators could commit a rotation again, and nobody an expired change.
         let needs_certificate = |signed: &&SignedChange| {
             let (digest, Ok(change)) = (signed.compute_digest(), signed.parse_body()) else {
@@ -172,11 +171,11 @@ impl Session {
     }
 
     /// Withholds each of `undelivered` that needs a commit and does not precede every `withheld` policy,
-    /// unless it `cancels_destruction`. A grant would otherwise take effect without that policy.
+    /// unless it cancels a destruction of `node_state`. A grant would otherwise take effect without that policy.
     fn withhold_policy_successors(
         &self,
         undelivered: &[SignedChange],
-        cancels_destruction: impl Fn(&Change) -> bool,
+        node_state: &ClusterState,
         withheld: &mut BTreeMap<ChangeDigest, String>,
     ) {
         let state = &self.initial_state;
@@ -203,14 +202,30 @@ impl Session {
                 .is_some_and(|(own, other)| own.submitted_at_ms < other.submitted_at_ms),
         };
         for signed in undelivered {
-            if !signed
-                .parse_body()
-                .is_ok_and(|change| change.is_pending_kind() || cancels_destruction(&change))
-                && let Some(policy) =
-                    policies.iter().find(|policy| !precedes_policy(signed, policy))
+            if !signed.parse_body().is_ok_and(|change| {
+                change.is_pending_kind() || is_cancellation(&change, node_state)
+            }) && let Some(policy) =
+                policies.iter().find(|policy| !precedes_policy(signed, policy))
             {
                 let refusal = Refusal::WithheldPolicy { policy: policy.compute_digest() };
                 withheld.entry(signed.compute_digest()).or_insert_with(|| refusal.to_string());
+            }
+        }
+    }
+
+    /// T13: names each restriction of `file_changes` whose operators come from a withheld entry.
+    pub(super) fn report_undelivered_restrictions(&self, file_changes: &FileChanges) {
+        let nodes = file_changes.node_session.iter().filter(|_| !file_changes.withheld.is_empty());
+        for node_state in nodes.map(Self::get_state) {
+            for (digest, signed) in self.initial_state.get_changes() {
+                if node_state.get_portable_change(digest).is_none()
+                    && signed.parse_body().is_ok_and(|change| change.is_restriction())
+                {
+                    let effects = quote_change(signed, &self.initial_state).join("\n");
+                    self.report_warning(format_args!(
+                        "change {digest} is NOT IN FORCE:\n{effects}"
+                    ));
+                }
             }
         }
     }
@@ -261,6 +276,15 @@ impl Session {
         is_cancellation(change, &self.get_state())
             || (!list_cancellation_keys(change).is_empty()
                 && self.build_node_state().is_some_and(|state| is_cancellation(change, &state)))
+    }
+
+    /// P10: returns whether the merged state has all of `key_ids` as destroyed, and the nodes do not.
+    pub fn has_undelivered_destruction(&self, key_ids: &[KeyId]) -> bool {
+        let are_destroyed = |state: &ClusterState| {
+            key_ids.iter().all(|key_id| state.get_key_status(key_id) == KeyStatus::Destroyed)
+        };
+        are_destroyed(&self.get_state())
+            && self.build_node_state().is_some_and(|state| !are_destroyed(&state))
     }
 
     /// Returns the state without the changes that only the cluster file has, if there are any.

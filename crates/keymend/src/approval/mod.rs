@@ -8,7 +8,7 @@ mod proposal;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use keymend_admin::{
     ChangeReport, Error, Overrides, Refusal, Session, SubmitError, check_approval,
@@ -192,6 +192,26 @@ impl ApprovalArguments {
             true => self.apply_cancellation(context, session, &change).await,
             false => self.approve_change(context, session, change).await,
         }
+    }
+
+    /// P10: delivers the destruction that the cluster file has for the keys of `change`. A quorum has
+    /// approved that, so one operator can repeat it.
+    pub async fn repeat_destruction(
+        &self,
+        context: &Context,
+        session: &Session,
+        change: Change,
+    ) -> Result<()> {
+        ensure!(
+            !self.dry_run && !self.is_proposal(),
+            "the cluster file has an approved destruction of these keys that the nodes lack; \
+             `keymend key destroy` with one --operator-key, and without a proposal, delivers it"
+        );
+        let state = session.get_state();
+        let keys = self.add_approvals(&mut state.create_proposal(&change, 0), &state)?;
+        let (delivery, result) = session.repeat_destruction(&change, &keys).await;
+        context.output.print_report(&delivery)?;
+        Ok(result?)
     }
 
     /// P10: neither a withheld change nor the locked destruction of its own keys blocks a cancellation.

@@ -50,7 +50,11 @@ async fn cancelled_destruction_from_an_outdated_file_erases_nothing() {
     workspace.run_command(&format!(
         "{outdated} proposal submit --operator-key operator-1.key destroy.proposal --offline"
     ));
-    workspace.expect_error(1, &format!("{outdated} {SYNC}"), "another change has cancelled that");
+    workspace.expect_error(
+        1,
+        &format!("{outdated} {SYNC}"),
+        "only `keymend key destroy` completes it",
+    );
     // The cancellation also outranks a destruction that is committed without any check.
     let state = keymend_api::ClusterFile::load_state(workspace.get_path("outdated.json")).unwrap();
     let (_, destruction) = state.list_uncommitted_changes().next().unwrap();

@@ -7,7 +7,7 @@ use super::{LogEntry, StoredEntry, VotePhase};
 use crate::ChangeDigest;
 use crate::cluster::layout::Placement;
 use crate::cluster::{
-    Approval, Change, ChangeError, ClusterState, MergeOutcome, Record, SignedChange,
+    Approval, Change, ChangeError, ClusterState, KeyStatus, MergeOutcome, Record, SignedChange,
 };
 
 /// The uncommitted changes that a merge takes once the log has an entry.
@@ -38,11 +38,33 @@ impl Change {
         matches!(self, Self::Records { records, .. } if records.iter().all(is_pending))
     }
 
+    /// P10: returns whether a command withholds this after a restore, unless the operator repeats it.
+    fn is_irreversible(&self) -> bool {
+        self.get_records().iter().any(|record| match record {
+            Record::KeyStatus(key) => key.status == KeyStatus::Destroyed,
+            record => matches!(record, Record::Incarnation(_) | Record::RetireLayout(_)),
+        })
+    }
+
     /// A rotation counts, because a later certificate can need a pending replacement that only the
     /// new operators approved.
     fn can_change_voters(&self) -> bool {
         let names_voters = |record| matches!(record, &Record::Layout(_) | &Record::Incarnation(_));
         matches!(self, Self::Rotation { .. }) || self.get_records().iter().any(names_voters)
+    }
+}
+
+/// What any change of an entry does, which decides the certificates that the log keeps.
+#[derive(Default)]
+struct ChangeKinds {
+    can_change_voters: bool,
+    is_irreversible: bool,
+}
+
+impl ChangeKinds {
+    fn add_change(&mut self, change: &Change) {
+        self.can_change_voters |= change.can_change_voters();
+        self.is_irreversible |= change.is_irreversible();
     }
 }
 
@@ -253,7 +275,7 @@ impl ClusterState {
         let mut known_digests = entry.changes.clone();
         known_digests
             .retain(|key| self.changes.contains_key(key) || self.omitted.contains_key(key));
-        *changes_voters |= self.apply_listed_changes(entry, signed, bodies, accepted)?;
+        let mut kinds = self.apply_listed_changes(entry, signed, bodies, accepted)?;
         // Entry 0 lists the whole earlier history, with the first layout, so that is not parsed again.
         if entry.index == 0 {
             *changes_voters = true;
@@ -263,8 +285,13 @@ impl ClusterState {
         for digest in &known_digests {
             let listed = self.changes.get(digest).or_else(|| self.omitted.get(digest));
             let Some(Ok(change)) = listed.map(SignedChange::parse_body) else { continue };
-            *changes_voters |= change.can_change_voters();
             self.records.restrictions.mark_subjects(change.get_records());
+            kinds.add_change(&change);
+        }
+        *changes_voters |= kinds.can_change_voters;
+        // The earlier entries must stay deliverable without this one.
+        if kinds.is_irreversible {
+            self.log.keep_parent_certificates(entry);
         }
         let signed = SignedChange { approvals: votes, ..signed.clone() };
         accepted.push(signed.clone());
@@ -293,8 +320,7 @@ impl ClusterState {
             && later_layouts.any(|(_, digests)| has_ancestor(digests))
     }
 
-    /// Verifies and applies the new changes that `entry` lists, or none of them. Returns whether one of
-    /// them can change the voters.
+    /// Verifies and applies the new changes that `entry` lists, or none of them.
     ///
     /// T6: a change that only retired operators authorize becomes an omitted one.
     fn apply_listed_changes(
@@ -303,7 +329,7 @@ impl ClusterState {
         signed: &SignedChange,
         bodies: &Bodies<'_>,
         accepted: &mut Vec<SignedChange>,
-    ) -> Result<bool, ChangeError> {
+    ) -> Result<ChangeKinds, ChangeError> {
         let (mut chain, mut parsed) = (self.chain.clone(), Vec::new());
         for digest in entry.changes.iter().collect::<BTreeSet<_>>() {
             if !self.changes.contains_key(digest) && !self.omitted.contains_key(digest) {
@@ -331,9 +357,10 @@ impl ClusterState {
         if chain.digests.len() > self.chain.digests.len() {
             self.rotate_operators(chain);
         }
-        let changes_voters = parsed.iter().any(|(.., change)| change.can_change_voters());
+        let mut kinds = ChangeKinds::default();
         for ((digest, body, change), is_omitted) in parsed.into_iter().zip(verdicts) {
             accepted.push(body.clone());
+            kinds.add_change(&change);
             self.records.restrictions.mark_subjects(change.get_records());
             if is_omitted {
                 self.omitted.insert(digest, body.clone());
@@ -344,6 +371,6 @@ impl ClusterState {
             }
             self.insert_change(digest, body);
         }
-        Ok(changes_voters)
+        Ok(kinds)
     }
 }

@@ -94,6 +94,15 @@ impl Log {
         checkpoints.filter_map(|digest| self.entries.get(digest)?.end_offset).max().unwrap_or(0)
     }
 
+    /// Keeps the certificates that the parents of `entry` still have.
+    fn keep_parent_certificates(&mut self, entry: &LogEntry) {
+        for parent in &entry.parents {
+            if let Some(parent) = self.entries.get_mut(parent) {
+                parent.keeps_certificate = true;
+            }
+        }
+    }
+
     /// Appends an entry whose parents are present.
     fn insert_entry(&mut self, digest: ChangeDigest, entry: &LogEntry, mut stored: StoredEntry) {
         for (offset, change) in entry.changes.iter().enumerate() {

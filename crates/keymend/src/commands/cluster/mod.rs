@@ -98,11 +98,7 @@ async fn sync_cluster(
     {
         context.output.print_note(format_args!("Discarded. {reasons}."));
     }
-    let session = context.open_session(false).await?;
-    let (delivery, result) = match discards_withheld {
-        true => session.sync_without_destructions(&keys).await,
-        false => session.sync_nodes(&keys).await,
-    };
+    let (delivery, result) = context.open_session(false).await?.sync_nodes(&keys).await;
     context.output.print_report(&delivery)?;
     Ok(result?)
 }
@@ -123,7 +119,7 @@ async fn finalize_upgrade(context: &Context, approval: &ApprovalArguments) -> Re
     }
     // After an interruption, only the cluster file may have the finalization.
     if !approval.offline && !approval.dry_run && !approval.is_proposal() {
-        session.sync_without_destructions(&[] as &[PrivateKey]).await.1?;
+        session.sync_nodes(&[] as &[PrivateKey]).await.1?;
     }
     let text = format_args!("The cluster version is already {version}.");
     context.output.print_result(&json!({ "cluster_version": version }), text)

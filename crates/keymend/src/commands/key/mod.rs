@@ -106,7 +106,11 @@ impl StatusArguments {
         let status = build_status(&mut self.approval);
         let records = key_ids.iter().map(|key_id| state.propose_key_status(*key_id, status));
         let records = records.chain(hashes);
-        self.approval.apply_change(context, &session, session.build_change(records.collect())).await
+        let change = session.build_change(records.collect());
+        if status == KeyStatus::Destroyed && session.has_undelivered_destruction(&key_ids) {
+            return self.approval.repeat_destruction(context, &session, change).await;
+        }
+        self.approval.apply_change(context, &session, change).await
     }
 
     async fn confirm_key(&self, session: &Session, key_id: KeyId) -> Result<()> {

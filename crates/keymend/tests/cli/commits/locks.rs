@@ -79,7 +79,7 @@ async fn destruction_that_only_the_file_has_is_cancelled() {
     let (key_id, destruction) = schedule_new_key(&workspace);
     leave_certified_entry(&workspace, vec![destruction]).await;
     let set_rate = format!("layout set-rate 1 {APPROVAL}");
-    workspace.expect_error(1, &set_rate, "only `keymend cluster sync` completes it");
+    workspace.expect_error(1, &set_rate, "only `keymend key destroy` completes it");
     workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
     workspace.expect_error(1, SYNC, "have abandoned the entry");
     workspace.run_command("cluster sync --discard-withheld");

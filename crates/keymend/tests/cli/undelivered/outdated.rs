@@ -102,6 +102,7 @@ async fn lost_destruction_is_not_delivered_without_its_cancellation() {
     workspace.run_command(&schedule);
     workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
     copy_disks(&workspace, &cluster, "node", "backup").await;
+    workspace.run_command(&format!("key disable {other_id} {APPROVAL}"));
     cluster.kill_node(NodeId(5)).await.unwrap();
     workspace.run_with_code(4, &format!("key destroy {key_id} {APPROVAL}"));
     workspace.run_with_code(4, &format!("key enable {key_id} {other_id} {APPROVAL}"));
@@ -110,43 +111,46 @@ async fn lost_destruction_is_not_delivered_without_its_cancellation() {
     workspace.run_command(&format!("key disable {other_id} {APPROVAL}"));
 
     let sync = format!("{SYNC} --cluster lost.json");
-    workspace.expect_error(1, &sync, "another change has cancelled that");
+    workspace.expect_error(1, &sync, "only `keymend key destroy` completes it");
     workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
     workspace.run_command(&format!("sign {key_id} --message 00"));
 }
 
-/// The expired policy needs the last entry's certificate, which a discarded destruction takes along.
+/// The expired policy follows the withheld entry, and needs the last entry's certificate.
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_grant_is_delivered_only_with_its_expired_policy() {
     for is_replacement in [true, false] {
         let workspace = Workspace::new();
         let (cluster, key_id) = start_copied_cluster(&workspace).await;
-        let (cosigner, lifetime_s) = (workspace.run_command("client keygen cosigner.key"), 20);
-        workspace.run_command(&format!(
-            "policy set --key {key_id} --cosigner {cosigner} --expires-in {lifetime_s}s {APPROVAL}"
-        ));
-        let expiry = Instant::now() + Duration::from_secs(lifetime_s);
-        workspace.run_command(&format!("{} {APPROVAL}", build_enrollment(&workspace, "wallet")));
+        let mut command = SYNC.to_owned();
         if is_replacement {
             workspace.run_command(&build_replacement(&workspace, 1));
         } else {
-            let key =
-                format!("{} {APPROVAL}", workspace.run_command("key create --scheme ed25519"));
+            let key = format!("{key_id} {APPROVAL}");
             workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1ms"));
-            workspace.run_command(&format!("key destroy {key}"));
+            command = format!("key destroy {key}");
+            workspace.run_command(&command);
         }
+        // The replaced node does not store later changes.
+        let code = if is_replacement { 4 } else { 0 };
+        let (cosigner, lifetime_s) = (workspace.run_command("client keygen cosigner.key"), 20);
+        let policy = format!("policy set --namespace default --cosigner {cosigner}");
+        workspace.run_with_code(code, &format!("{policy} --expires-in {lifetime_s}s {APPROVAL}"));
+        let expiry = Instant::now() + Duration::from_secs(lifetime_s);
+        let enrollment = build_enrollment(&workspace, "wallet");
+        workspace.run_with_code(code, &format!("{enrollment} {APPROVAL}"));
         restore_disks(&workspace, &cluster).await;
         tokio::time::sleep_until(expiry).await;
 
         let sync = format!("{SYNC} --cluster lost.json");
         workspace.expect_error(1, &format!("{sync} --discard-withheld"), "nothing was discarded");
+        workspace.expect_error(1, &sync, "follows the policy");
+        assert!(!workspace.run_command("client list").contains("wallet"));
         if is_replacement {
-            workspace.expect_error(1, &sync, "follows the policy");
-            assert!(!workspace.run_command("client list").contains("wallet"));
             assert_eq!(cluster.get_exit_status(NodeId(1)), None);
             cluster.kill_node(NodeId(1)).await.unwrap();
         }
-        workspace.run_with_code(if is_replacement { 4 } else { 0 }, &sync);
+        workspace.run_with_code(code, &format!("{command} --cluster lost.json"));
         assert!(workspace.run_command("client list").contains("wallet"));
         assert!(workspace.run_command("policy list").contains(&cosigner));
     }
@@ -201,6 +205,7 @@ async fn withheld_policy_withholds_no_cancellation() {
 /// Returns a scheduled key, whose lost cancellation also names a key that was disabled since.
 async fn outdate_lost_cancellation(workspace: &Workspace) -> (LocalCluster, String) {
     let (cluster, key_id, other_id) = start_scheduled_cluster(workspace).await;
+    workspace.run_command(&format!("key disable {other_id} {APPROVAL}"));
     workspace.run_command(&format!("key enable {key_id} {other_id} {APPROVAL}"));
     restore_disks(workspace, &cluster).await;
     workspace.run_command(&format!("key disable {other_id} {APPROVAL}"));
@@ -232,7 +237,54 @@ async fn cancellation_is_delivered_without_its_withheld_destruction() {
     workspace.run_command(&build_replacement(&workspace, 5));
     restore_disks(&workspace, &cluster).await;
     workspace.expect_error(1, &format!("{SYNC} --cluster lost.json"), "still answers");
-    workspace.expect_error(1, "cluster sync --cluster destroyed.json", "were not delivered");
+    workspace.run_command("cluster sync --cluster destroyed.json");
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+/// T7: the stopped holder delays the erasure. The older file is used first.
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_destruction_is_completed_only_by_its_command() {
+    let workspace = Workspace::new();
+    let (cluster, key_id, other_id) = start_scheduled_cluster(&workspace).await;
+    let [key, other] = [&key_id, &other_id].map(|key_id| format!("{key_id} {APPROVAL}"));
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.run_with_code(4, &format!("key destroy {key}"));
+    workspace.write_file("destroyed.json", workspace.read_file("cluster.json"));
+    workspace.run_with_code(4, &format!("key enable {key}"));
+    workspace.run_with_code(4, &format!("key schedule-destruction {other} --waiting-period 1ms"));
+    workspace.run_with_code(4, &format!("key destroy {other}"));
+    restore_disks(&workspace, &cluster).await;
+    workspace.expect_error(1, &format!("{SYNC} --cluster destroyed.json"), &key_id);
+    workspace.expect_error(1, &format!("{SYNC} --cluster lost.json"), &other_id);
+    workspace.run_command(&format!("{SYNC} --cluster destroyed.json"));
+    workspace.run_command(&format!("key destroy {other} --cluster lost.json"));
+    workspace.wait_for_erasure(&other_id);
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+/// T8: the uncommitted replacements accept any loss. Their old nodes first run, and are then stopped.
+#[tokio::test(flavor = "multi_thread")]
+async fn delayed_acceptance_of_any_loss_fences_no_three_holders() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_copied_cluster(&workspace).await;
+    let (mut state, node_ids) = (workspace.load_state(), [1, 2, 3].map(NodeId));
+    let records = node_ids.map(|node_id| {
+        let public_key = SigningKey::generate(&mut rand::rng()).get_public_key();
+        [Record::AcceptKeyLoss(node_id), state.propose_incarnation(node_id, public_key, 1)]
+    });
+    let (change, keys) = (state.propose_records(records.concat()), workspace.load_operator_keys());
+    state.merge_changes(&[state.sign_change(&change, &keys, keymend_admin::get_unix_time_ms())]);
+    keymend_api::ClusterFile::from_state(&state).save(workspace.get_path("lost.json")).unwrap();
+    workspace.expect_error(1, "cluster sync --cluster lost.json", "were not delivered");
+    for node_id in node_ids {
+        assert_eq!(cluster.get_exit_status(node_id), None);
+        cluster.kill_node(node_id).await.unwrap();
+    }
+    workspace.expect_error(1, "cluster sync --cluster lost.json", "were not delivered");
+    for node_id in node_ids {
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    workspace.run_command("cluster status --wait 5m");
     workspace.run_command(&format!("sign {key_id} --message 00"));
 }
 
@@ -292,6 +344,7 @@ async fn lost_rotation_is_kept_and_delivered_once_the_replaced_node_stops() {
     let cluster = lose_replacement_and_rotation(&workspace).await;
     let sync = "cluster sync --cluster lost.json";
     workspace.expect_error(1, sync, "stop that node");
+    workspace.expect_error(1, sync, "NOT IN FORCE");
     workspace.expect_error(1, &format!("{sync} --discard-withheld"), "nothing was discarded");
     assert_eq!(cluster.get_exit_status(NodeId(1)), None);
     cluster.kill_node(NodeId(1)).await.unwrap();
@@ -430,28 +483,85 @@ async fn offline_cancellation_that_the_destruction_has_passed_is_delivered() {
     workspace.run_command(&format!("sign {key_id} --message 00"));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_expired_policy_holds_before_a_withheld_replacement() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_copied_cluster(&workspace).await;
+    let cosigner = workspace.run_command("client keygen cosigner.key");
+    workspace.run_command(&format!(
+        "policy set --key {key_id} --cosigner {cosigner} --expires-in 20s {APPROVAL}"
+    ));
+    let expiry = Instant::now() + Duration::from_secs(20);
+    workspace.run_command(&build_replacement(&workspace, 1));
+    restore_disks(&workspace, &cluster).await;
+    tokio::time::sleep_until(expiry).await;
+    workspace.run_with_code(1, &format!("{SYNC} --cluster lost.json"));
+    assert!(
+        workspace.run_command("policy list").contains(&cosigner),
+        "a withheld entry holds back an expired policy"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_cancellation_of_two_keys_holds_for_the_unchanged_one() {
+    let workspace = Workspace::new();
+    let (cluster, key_id, other_id) = start_scheduled_cluster(&workspace).await;
+    workspace.run_command(&format!("key enable {key_id} {other_id} {APPROVAL}"));
+    restore_disks(&workspace, &cluster).await;
+    workspace.run_command(&format!("key disable {other_id} {APPROVAL}"));
+    workspace.run_command(&format!("{SYNC} --cluster lost.json"));
+    workspace.expect_error(1, &format!("sign {other_id} --message 00"), "Disabled");
+    let output = workspace.build_command(&format!("sign {key_id} --message 00")).output();
+    assert!(output.unwrap().status.success(), "another key's record withholds a lost cancellation");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_enabling_ends_no_later_disabling_of_a_scheduled_key() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_copied_cluster(&workspace).await;
+    let run_command = |name| workspace.run_command(&format!("key {name} {key_id} {APPROVAL}"));
+    for name in ["schedule-destruction", "enable"].repeat(2) {
+        run_command(name);
+    }
+    restore_disks(&workspace, &cluster).await;
+    for name in ["disable", "schedule-destruction"] {
+        run_command(name);
+    }
+    workspace.build_command(&format!("{SYNC} --cluster lost.json")).output().unwrap();
+    let output = workspace.build_command(&format!("sign {key_id} --message 00")).output();
+    assert!(!output.unwrap().status.success(), "a lost enabling ends a later disabling");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_cancellation_holds_for_a_key_that_was_disabled_before_its_schedule() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    copy_disks(&workspace, &cluster, "node", "backup").await;
+    let schedule = "key schedule-destruction --waiting-period 1ms";
+    workspace.run_command(&format!("{schedule} {key_id} {APPROVAL}"));
+    // A schedule with this waiting period expires after 10 s.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.run_with_code(4, &format!("key destroy {key_id} {APPROVAL}"));
+    workspace.write_file("destroyed.json", workspace.read_file("cluster.json"));
+    workspace.run_with_code(4, &format!("key enable {key_id} {APPROVAL}"));
+    workspace.run_command(&build_replacement(&workspace, 5));
+    restore_disks(&workspace, &cluster).await;
+    workspace.run_with_code(1, &format!("{SYNC} --cluster lost.json"));
+    workspace.build_command("cluster sync --cluster destroyed.json").output().unwrap();
+    workspace.build_command("cluster sync").output().unwrap();
+    assert_ne!(
+        workspace.load_state().get_key_status(&key_id.parse().unwrap()),
+        keymend_types::cluster::KeyStatus::Destroyed,
+        "an older file destroys a key despite its cancellation"
+    );
+}
+
 mod known_issues {
     use super::*;
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a withheld entry holds back an expired policy")]
-    async fn lost_expired_policy_holds_before_a_withheld_replacement() {
-        let workspace = Workspace::new();
-        let (cluster, key_id) = start_copied_cluster(&workspace).await;
-        let cosigner = workspace.run_command("client keygen cosigner.key");
-        workspace.run_command(&format!(
-            "policy set --key {key_id} --cosigner {cosigner} --expires-in 20s {APPROVAL}"
-        ));
-        let expiry = Instant::now() + Duration::from_secs(20);
-        workspace.run_command(&build_replacement(&workspace, 1));
-        restore_disks(&workspace, &cluster).await;
-        tokio::time::sleep_until(expiry).await;
-        workspace.run_with_code(1, &format!("{SYNC} --cluster lost.json"));
-        assert!(
-            workspace.run_command("policy list").contains(&cosigner),
-            "known issue: a withheld entry holds back an expired policy"
-        );
-    }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: a withheld replacement holds back a lost revocation")]
@@ -463,69 +573,6 @@ mod known_issues {
             read_client_status(&workspace, "vendor"),
             "revoked",
             "known issue: a withheld replacement holds back a lost revocation"
-        );
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: another key's record withholds a lost cancellation")]
-    async fn lost_cancellation_of_two_keys_holds_for_the_unchanged_one() {
-        let workspace = Workspace::new();
-        let (_cluster, key_id) = outdate_lost_cancellation(&workspace).await;
-        workspace.run_with_code(1, &format!("{SYNC} --cluster lost.json"));
-        let output = workspace.build_command(&format!("sign {key_id} --message 00")).output();
-        assert!(
-            output.unwrap().status.success(),
-            "known issue: another key's record withholds a lost cancellation"
-        );
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a lost enabling ends a later disabling")]
-    async fn lost_enabling_ends_no_later_disabling_of_a_scheduled_key() {
-        let workspace = Workspace::new();
-        let (cluster, key_id) = start_copied_cluster(&workspace).await;
-        let run_command = |name| workspace.run_command(&format!("key {name} {key_id} {APPROVAL}"));
-        for name in ["schedule-destruction", "enable"].repeat(2) {
-            run_command(name);
-        }
-        restore_disks(&workspace, &cluster).await;
-        for name in ["disable", "schedule-destruction"] {
-            run_command(name);
-        }
-        workspace.build_command(&format!("{SYNC} --cluster lost.json")).output().unwrap();
-        let output = workspace.build_command(&format!("sign {key_id} --message 00")).output();
-        assert!(
-            !output.unwrap().status.success(),
-            "known issue: a lost enabling ends a later disabling"
-        );
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: an older file destroys a key despite its cancellation")]
-    async fn lost_cancellation_holds_for_a_key_that_was_disabled_before_its_schedule() {
-        let workspace = Workspace::new();
-        let cluster = workspace.start_cluster(5).await;
-        let key_id = workspace.run_command("key create --scheme ed25519");
-        workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
-        workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
-        copy_disks(&workspace, &cluster, "node", "backup").await;
-        let schedule = "key schedule-destruction --waiting-period 1ms";
-        workspace.run_command(&format!("{schedule} {key_id} {APPROVAL}"));
-        // A schedule with this waiting period expires after 10 s.
-        tokio::time::sleep(Duration::from_secs(12)).await;
-        cluster.kill_node(NodeId(5)).await.unwrap();
-        workspace.run_with_code(4, &format!("key destroy {key_id} {APPROVAL}"));
-        workspace.write_file("destroyed.json", workspace.read_file("cluster.json"));
-        workspace.run_with_code(4, &format!("key enable {key_id} {APPROVAL}"));
-        workspace.run_command(&build_replacement(&workspace, 5));
-        restore_disks(&workspace, &cluster).await;
-        workspace.run_with_code(1, &format!("{SYNC} --cluster lost.json"));
-        workspace.build_command("cluster sync --cluster destroyed.json").output().unwrap();
-        workspace.build_command("cluster sync").output().unwrap();
-        assert_ne!(
-            workspace.load_state().get_key_status(&key_id.parse().unwrap()),
-            keymend_types::cluster::KeyStatus::Destroyed,
-            "known issue: an older file destroys a key despite its cancellation"
         );
     }
 

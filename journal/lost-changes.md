@@ -1,0 +1,74 @@
+# What a cluster file may deliver after a restore
+
+## Problem
+
+After a restore of all disks, cluster files have changes that the nodes have lost. The files are of different ages, the operators use them in any order, and they make new changes in between.
+Three passes of special cases each closed the reported orders and opened others ([the bugs](bugs/lost-changes-after-a-restore-of-all-disks.md)).
+
+All three made one wrong assumption: that a command can make an old consent safe by delivering what came after it. It cannot, because no file shows whether it is the newest.
+So the cancellation had to reach the nodes by any means, and was allowed to skip sequence numbers. That let it end a later disabling.
+
+## The rule
+
+**A delayed change is judged by its effect on the nodes' present state. Its approval covers only effects that a later change can undo, and only subjects whose history its approvers knew.**
+
+| Effect on the nodes' state | Delivered |
+|---|---|
+| None, because the nodes have a record that outranks it | With its entry, so that it holds back nothing |
+| It revokes, disables or freezes | Always, also without its entry |
+| Any other that can be undone: a grant, an enabling, a schedule, a layout | Unless the nodes have a change of the same subject that is no ancestor of its entry |
+| One that cannot be undone: a key becomes destroyed, a running node is fenced, a key has fewer than 3 shares | Only if the running command asks for the same: `key destroy` of those keys, `--fence-running`, `--accept-key-loss` |
+
+Whatever is not delivered is named, and the command exits with 1.
+
+## Argument
+
+**No key is erased after a cancellation.** A key becomes destroyed on the nodes only during a `key destroy` of that key. The check compares the key's status before and after the whole delivery, so a destruction passes
+if the nodes or the same delivery have its cancellation. No other file matters, so an undelivered cancellation leaves a scheduled key, and never an erased one.
+If the restored disks themselves have the destruction, the holders erase as soon as all run. A cancellation then passes although the nodes have the destruction, or the command says that the key can be erased.
+
+**No holder is fenced unasked.** On a delayed route, the checks see a change without its `AcceptKeyLoss` and `AcceptKeyRisk` records, and with those of the running command. So a fencing or retirement passes only if
+it would pass as a new submission with the options of that command. This holds for locks and offline changes too: nothing shows whether they were once in force.
+
+**No grant outranks a later change.** Equal sequence numbers do not show equal histories: two branches both have a "second" record. The log does, since an entry names its parents and lists every uncommitted change.
+A record with an effect is withheld if the nodes have a record of its subject outside its ancestors. A change without an entry has no ancestors, so submission times stand in, and can only withhold more than the sequence numbers do.
+The one exception is T7's: a cancellation passes a destruction that it did not know. It passes no unknown schedule or disabling.
+A record of a change can guard its others, as in `client rotate` and `restore enable`. So outranked records are ignored only if the remaining ones are all cancellations, or if none remains.
+
+**No restriction is lost with exit code 0.** The command succeeds only if nothing is withheld and every node has the state of the file. That state is the union of both branches, in which a restriction outranks what was made without it (T13).
+The log keeps the certificate of the entry before each destruction, replacement and retirement, so those hold back no earlier change, even an expired one.
+
+## The model test
+
+`session/restore_model` draws a history of up to 6 commands, a restore point, up to 3 later commands, up to 3 stopped nodes, and 3 synchronizations with files of any age, with or without a key and after the expiry or before.
+It runs the real checks and merges, with constructed statuses and votes. The model is a cluster that was never restored. One more property is that the newest file restores every safe history, so withholding everything fails too.
+
+| Violated property, in 6,000 cases | Before | First version of the rule | Now |
+|---|---|---|---|
+| No key is destroyed after a cancellation | 31 | 10 | 0 |
+| Each key keeps 3 shares | 155 | 0 | 0 |
+| No grant outranks a later change | 49 | 1 | 0 |
+
+The one case was real: a lost rotation omits the nodes' later changes from the merged state, so the index of subjects lacked them.
+The 10 were the model's: it took the status for the erasure, which a cancellation prevents even if a rotation has omitted it (T6). The first column still has that definition.
+The test has no locks, offline changes, layouts or rotations after the restore, and it reproduces the order of `run_sync_pass` instead of calling it. The tests of `undelivered` and `commits` run the real commands.
+
+## What it replaces
+
+- The skipping of sequence numbers by enablings.
+- The list of cancelled destructions, and the exemption of their cancellations from withheld policies.
+- The list of certified replacements whose acceptance of key loss must not cover a running node.
+- A synchronization with destructions, and one without.
+
+## Costs
+
+- `cluster sync` completes no destruction, also none that was made with `--offline`. The operator repeats `key destroy`, which delivers the stored change. Until then, the later entries count as uncommitted.
+- A delayed fencing or retirement that really loses keys needs its command again, or nodes that start with the file.
+- One more stored certificate for each entry with a destruction, a replacement or a retirement.
+
+## What no rule can do
+
+- A node takes a rotation only with its certificate, or through a retired operator's key. So the new operators' revocations wait while an earlier replacement is withheld. Delivering that replacement would fence a running node.
+- An older file delivers a grant whose revocation only a newer file has. The newer file ends it in either order.
+- A delivery of several pages that is cut between a destruction and its cancellation leaves the destruction.
+- A node that starts with a file takes all of it. That is the operators' way to overrule these checks.
