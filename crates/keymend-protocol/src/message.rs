@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Priority;
-use crate::catalog::{self, CatalogMessage};
+use crate::catalog::CatalogMessage;
 use crate::deal::DealMessage;
 use crate::erasure::ErasureMessage;
 use crate::link::LinkMessage;
@@ -88,7 +88,7 @@ impl Message {
             Self::Deal(_) | Self::Settle(_) | Self::Repair(_) => 16 * 1024,
             Self::Sign(_) | Self::Route(_) => crate::api::MAX_MESSAGE_BYTES + 32 * 1024,
             Self::AuditCheckpoint(_) => 1024,
-            Self::Catalog(_) => catalog::MAX_MESSAGE_BYTES,
+            Self::Catalog(message) => message.get_max_length(),
             Self::Link(_) | Self::List(_) | Self::Reconcile(_) => usize::MAX,
         }
     }

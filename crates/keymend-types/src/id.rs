@@ -44,9 +44,12 @@ macro_rules! define_byte_id {
             #[inline]
             fn cmp(&self, other: &Self) -> Ordering {
                 const { assert!($length % 8 == 0) };
-                let [left, right] = [self, other]
-                    .map(|id| id.0.as_chunks().0.iter().copied().map(u64::from_be_bytes));
-                left.cmp(right)
+                let (left, right) = (self.0.as_chunks().0, other.0.as_chunks().0);
+                let mut index = 0;
+                while index + 1 < left.len() && left[index] == right[index] {
+                    index += 1;
+                }
+                u64::from_be_bytes(left[index]).cmp(&u64::from_be_bytes(right[index]))
             }
         }
 
@@ -167,7 +170,8 @@ pub struct Namespace([u8; 32]);
 impl Namespace {
     /// Returns the name.
     pub fn as_str(&self) -> &str {
-        str::from_utf8(&self.0).expect("a namespace is ASCII").trim_end_matches('\0')
+        let length = self.0.iter().position(|byte| *byte == 0).unwrap_or(self.0.len());
+        str::from_utf8(&self.0[..length]).expect("a namespace is ASCII")
     }
 
     /// Returns the name, padded with zero bytes, as hashes and signatures encode it.

@@ -11,6 +11,9 @@ use crate::{KeyId, NodeId};
 /// A nearly equal child is split down to this many rows, since each peer that differs sends them all.
 const SPARSE_PAGE_ROWS: u64 = 16;
 
+/// A child that lacks this many rows may have a large page, since many of its own children differ.
+const MIN_LARGE_PAGE_DEFICIT: u64 = 8;
+
 /// The members of a node's cell in some layouts, without the removed ones.
 pub(super) struct Voters(Vec<Vec<Member>>);
 
@@ -54,15 +57,22 @@ pub(super) enum ChildStep {
     },
 }
 
+/// The most rows of a page.
+#[derive(Clone, Copy)]
+pub(super) struct PageLimits {
+    pub(super) row_count: u64,
+    /// Replaces `row_count` from [`MIN_LARGE_PAGE_DEFICIT`].
+    pub(super) large_row_count: u64,
+    /// Whether pages of [`SPARSE_PAGE_ROWS`] would only add steps.
+    pub(super) is_dense: bool,
+}
+
 /// Decides from each node's summary of one child. `summaries` has a majority, and `own_id`.
-///
-/// If `is_dense`, the catalogs differ in so many rows that smaller pages would only add steps.
 pub(super) fn decide_child_step(
     voters: &Voters,
     own_id: NodeId,
     summaries: &BTreeMap<NodeId, Summary>,
-    page_rows: u64,
-    is_dense: bool,
+    limits: PageLimits,
 ) -> ChildStep {
     let own = summaries[&own_id];
     let matches = |node_id: &NodeId, is_selected: &dyn Fn(&Summary) -> bool| {
@@ -88,10 +98,16 @@ pub(super) fn decide_child_step(
     for (node_id, summary) in summaries.iter().filter(|(_, summary)| summary.row_count > 0) {
         groups.entry(*summary).or_default().push(*node_id);
     }
-    let is_nearly_equal = !is_dense
+    let is_nearly_equal = !limits.is_dense
         && own.row_count > row_count / 2
         && groups.values().any(|group| group.len() >= THRESHOLD);
-    let max_row_count = if is_nearly_equal { page_rows.min(SPARSE_PAGE_ROWS) } else { page_rows };
+    let max_row_count = if is_nearly_equal {
+        limits.row_count.min(SPARSE_PAGE_ROWS)
+    } else if row_count - own.row_count >= MIN_LARGE_PAGE_DEFICIT {
+        limits.large_row_count
+    } else {
+        limits.row_count
+    };
     if row_count > max_row_count {
         return ChildStep::Split;
     }
@@ -117,37 +133,44 @@ pub(crate) struct PageDecision {
 /// Decides each key of a page. `reports` has a majority and `own_id`, and names no node twice.
 pub(super) fn decide_page(voters: &Voters, own_id: NodeId, reports: &[PageReport]) -> PageDecision {
     let answered: BTreeSet<_> = reports.iter().flat_map(|report| &report.node_ids).collect();
-    let mut keys = BTreeMap::<KeyId, BTreeMap<Row, Vec<NodeId>>>::new();
-    for report in reports {
-        for row in &report.rows {
-            keys.entry(row.key_id).or_default().entry(*row).or_default().extend(&report.node_ids);
+    let own_index = reports.iter().position(|report| report.node_ids.contains(&own_id));
+    // Each row has the index of its report. The stable sort merges the sorted reports.
+    let mut all_rows = Vec::new();
+    for (index, report) in reports.iter().enumerate() {
+        if !report.node_ids.is_empty() {
+            all_rows.extend(report.rows.iter().map(|row| (row, index)));
         }
     }
-    // Most rows of a page have the same reporters.
-    let mut verdicts = BTreeMap::<Vec<NodeId>, bool>::new();
-    let mut has_witnesses = |reporters: &Vec<NodeId>| match verdicts.get(reporters) {
-        Some(verdict) => *verdict,
-        None => {
-            let verdict = voters.has_witnesses(|id| reporters.contains(id));
-            *verdicts.entry(reporters.clone()).or_insert(verdict)
-        }
+    all_rows.sort_by_key(|(row, _)| *row);
+    let is_reporter = |rows: &[(&Row, usize)], node_id: &NodeId| {
+        rows.iter().any(|(_, index)| reports[*index].node_ids.contains(node_id))
+    };
+    // Most rows of a page are in the same reports.
+    let (mut verdicts, mut indexes) = (BTreeMap::new(), Vec::new());
+    let mut has_witnesses = |rows: &[(&Row, usize)]| {
+        indexes.clear();
+        indexes.extend(rows.iter().map(|(_, index)| *index));
+        verdicts.get(&indexes).copied().unwrap_or_else(|| {
+            let verdict = voters.has_witnesses(|node_id| is_reporter(rows, node_id));
+            *verdicts.entry(indexes.clone()).or_insert(verdict)
+        })
     };
     let mut decision = PageDecision::default();
-    for (key_id, rows) in keys {
-        let own = rows.iter().find(|(_, reporters)| reporters.contains(&own_id));
+    for rows in all_rows.chunk_by(|left, right| left.0.key_id == right.0.key_id) {
+        let own = rows.iter().find(|(_, index)| Some(*index) == own_index);
         let own_rank = own.map(|(row, _)| row.rank);
-        let accepted = rows
-            .iter()
-            .rfind(|(row, reporters)| Some(row.rank) > own_rank && has_witnesses(reporters));
-        let known_rank = accepted.map(|(row, _)| row.rank).or(own_rank);
-        let higher = rows.iter().filter(|(row, _)| Some(row.rank) > known_rank);
-        let is_ahead = |node_id: &NodeId| higher.clone().any(|(_, ids)| ids.contains(node_id));
-        let lacks_higher_row = |node_id: &NodeId| answered.contains(node_id) && !is_ahead(node_id);
-        decision.accepted.extend(accepted.map(|(row, _)| *row));
-        if let Some(reporter) = higher.clone().find_map(|(_, reporters)| reporters.first())
+        let accepted = (rows.chunk_by(|left, right| left.0 == right.0))
+            .rfind(|equal_rows| Some(equal_rows[0].0.rank) > own_rank && has_witnesses(equal_rows))
+            .map(|equal_rows| *equal_rows[0].0);
+        let known_rank = accepted.map(|row| row.rank).or(own_rank);
+        let higher = &rows[rows.partition_point(|(row, _)| Some(row.rank) <= known_rank)..];
+        let lacks_higher_row =
+            |node_id: &NodeId| answered.contains(node_id) && !is_reporter(higher, node_id);
+        decision.accepted.extend(accepted);
+        if let Some((row, index)) = higher.first()
             && !voters.has_majority(lacks_higher_row)
         {
-            decision.undetermined.insert(key_id, *reporter);
+            decision.undetermined.insert(row.key_id, reports[*index].node_ids[0]);
         }
     }
     decision
@@ -157,6 +180,8 @@ pub(super) fn decide_page(voters: &Voters, own_id: NodeId, reports: &[PageReport
 mod tests {
     use super::super::table::tests::create_row;
     use super::*;
+
+    const LIMITS: PageLimits = PageLimits { row_count: 512, large_row_count: 512, is_dense: false };
 
     /// Node `index` is in zone `index % 3`.
     fn create_voters(node_count: u32) -> Voters {
@@ -222,7 +247,7 @@ mod tests {
             let summaries = parse_answers(answers)
                 .map(|(id, row)| (id, row.as_ref().map(Summary::from_row).unwrap_or_default()));
             let voters = create_voters(answers.len() as u32);
-            let step = decide_child_step(&voters, NodeId(0), &summaries.collect(), 512, false);
+            let step = decide_child_step(&voters, NodeId(0), &summaries.collect(), LIMITS);
             assert_eq!(step == ChildStep::Finish, is_finished, "answers {answers}");
         }
     }
@@ -233,7 +258,7 @@ mod tests {
             let summaries = (0..).map(NodeId).zip(counts);
             let summaries =
                 summaries.map(|(id, row_count)| (id, Summary { row_count, hash_sum: 1 }));
-            decide_child_step(&create_voters(7), NodeId(0), &summaries.collect(), 512, false)
+            decide_child_step(&create_voters(7), NodeId(0), &summaries.collect(), LIMITS)
         };
         let sources = (1..5).map(NodeId).collect();
         let expected = ChildStep::Compare { row_count: 400, max_row_count: 512, sources };

@@ -48,7 +48,11 @@ use crate::{Context, Instant, KeyId, NodeId};
 /// S6: no message has more rows. It is twice the default page, whose rows can grow during a step.
 const MAX_MESSAGE_ROWS: usize = 1024;
 /// S6: exceeds [`MAX_MESSAGE_ROWS`] rows of at most 104 bytes, each with a node ID.
-pub(crate) const MAX_MESSAGE_BYTES: usize = 128 * 1024;
+const MAX_MESSAGE_BYTES: usize = 128 * 1024;
+/// S6: replaces [`MAX_MESSAGE_ROWS`] for the answer to a query, from [`MIN_LINK_FORMAT`].
+const MAX_ANSWER_ROWS: usize = 5 * MAX_MESSAGE_ROWS;
+/// The first link format that has replications and large pages.
+const MIN_LINK_FORMAT: u8 = 8;
 /// Bounds the rows that wait for a stalled disk. A scan and a pass find those that are dropped.
 const MAX_UNWRITTEN_ROWS: usize = 1 << 16;
 /// Bounds [`CatalogRound::undetermined`]. Beyond it, the round's pass starts again.
@@ -58,7 +62,9 @@ const URGENT_STEP_DELAY: Duration = Duration::from_millis(2);
 /// S6: the steps that a round has open or is deciding, and the requests that wait for a node's job.
 const MAX_OPEN_STEPS: u32 = 32;
 /// R9: the steps that a round starts after each pause, if signing leaves it the cores.
-const ROUND_STEPS_PER_PAUSE: u32 = 2;
+const ROUND_STEPS_PER_PAUSE: u32 = 8;
+/// R9: conclusions wait for a round, so the throttle divides its two limits by at most this.
+const MAX_THROTTLE_DIVISOR: u32 = 4;
 /// About the CPU time of one slice of a scan.
 const SLICE_DURATION: Duration = Duration::from_millis(4);
 /// Creations make the catalogs differ all the time, so any other pass is slow.
@@ -87,6 +93,16 @@ pub enum CatalogMessage {
     Acknowledgement(Vec<Row>),
     /// The sender has omitted announcements while the recipient was unresponsive. From link format 8.
     SkippedAnnouncements,
+}
+
+impl CatalogMessage {
+    /// S6: returns the limit of the encoded length.
+    pub(crate) fn get_max_length(&self) -> usize {
+        match self {
+            Self::Response(..) => MAX_ANSWER_ROWS / MAX_MESSAGE_ROWS * MAX_MESSAGE_BYTES,
+            _ => MAX_MESSAGE_BYTES,
+        }
+    }
 }
 
 /// What a step asks for.
@@ -459,22 +475,34 @@ impl Catalog {
         self.served_nodes.insert(sender, VecDeque::new());
         // A row counts from its announcement, not from the next tick.
         self.write_rows(context);
+        let max_row_count =
+            if has_previous_format(context, sender) { MAX_MESSAGE_ROWS } else { MAX_ANSWER_ROWS };
         start_table_job(context, move |mut table| {
             let answers = queries.into_iter().map(|(step_id, query)| {
-                (step_id, read_answer(&mut table, query).unwrap_or(CatalogAnswer::Unavailable))
+                let answer = read_answer(&mut table, query, max_row_count);
+                (step_id, answer.unwrap_or(CatalogAnswer::Unavailable))
             });
             CatalogResult::Answers(sender, answers.collect())
         });
     }
 }
 
-fn read_answer(table: &mut CatalogTable<'_>, query: CatalogQuery) -> Option<CatalogAnswer> {
+/// Returns whether the link to `node_id` has a format below [`MIN_LINK_FORMAT`].
+fn has_previous_format(context: &Context, node_id: NodeId) -> bool {
+    context.links.get_format(node_id).is_some_and(|format| format < MIN_LINK_FORMAT)
+}
+
+fn read_answer(
+    table: &mut CatalogTable<'_>,
+    query: CatalogQuery,
+    max_row_count: usize,
+) -> Option<CatalogAnswer> {
     match query {
         CatalogQuery::Summaries(parent) => {
             table.read_summaries(parent).map(Box::new).map(CatalogAnswer::Summaries)
         }
         CatalogQuery::Rows(page, known) => {
-            let rows = table.read_page(page, MAX_MESSAGE_ROWS)?;
+            let rows = table.read_page(page, max_row_count)?;
             let digest = (!known.is_empty()).then(|| compute_page_digest(&rows));
             let index = known.iter().position(|other| Some(*other) == digest);
             Some(index.map_or(CatalogAnswer::Rows(rows), CatalogAnswer::KnownRows))
@@ -501,11 +529,19 @@ impl Catalog {
 
     /// Returns whether another piece of the scan or of a pass may start. Only a round that conclusions
     /// wait for has several, because all nodes of a cell make the other passes at the same time.
+    ///
+    /// R9: the work for a large page is mostly on the catalogs' threads, so the throttle exempts it.
     fn can_start_work(&self, context: &Context) -> bool {
         let step_count = self.pass.as_ref().map_or(0, |pass| pass.list_step_ids().len());
-        let is_concurrent = self.pass.is_some() && !can_defer_work(context);
-        let max_count = if is_concurrent { context.throttle_rate(MAX_OPEN_STEPS) } else { 1 };
-        step_count + self.awaited_jobs.len() < max_count as usize
+        let work_count = step_count + self.awaited_jobs.len();
+        match self.pass.as_ref().filter(|_| !can_defer_work(context)) {
+            Some(pass) => {
+                work_count < MAX_OPEN_STEPS as usize
+                    && pass.count_small_steps(context)
+                        < throttle_round(context, MAX_OPEN_STEPS) as usize
+            }
+            None => work_count == 0,
+        }
     }
 
     fn is_round_pass(&self) -> bool {
@@ -553,7 +589,7 @@ impl Catalog {
     }
 
     fn start_steps(&mut self, context: &mut Context, voters: Arc<Voters>) {
-        for _ in 0..context.throttle_rate(ROUND_STEPS_PER_PAUSE) {
+        for _ in 0..throttle_round(context, ROUND_STEPS_PER_PAUSE) {
             let step_id = self.create_id(context);
             if self.pass.is_none() {
                 self.is_pass_urgent = std::mem::take(&mut self.has_missed_announcements);
@@ -680,6 +716,10 @@ impl Catalog {
 /// R9: scans and passes yield to signing, unless conclusions wait for the round (K3).
 fn can_defer_work(context: &Context) -> bool {
     context.catalog.is_finished
+}
+
+fn throttle_round(context: &Context, step_count: u32) -> u32 {
+    context.throttle_rate(step_count).max(step_count / MAX_THROTTLE_DIVISOR)
 }
 
 fn set_round_finished(context: &mut Context, is_finished: bool) {

@@ -8,10 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::decide::{ChildStep, PageReport, Voters, decide_child_step};
+use super::decide::{ChildStep, PageLimits, PageReport, Voters, decide_child_step};
 use super::row::{CHILD_COUNT, Page, Prefix, Row, Summary, compute_page_digest};
+use super::table::STORED_DEPTH;
 use super::window::{Reservation, RowWindow};
-use super::{CatalogAnswer, CatalogMessage, CatalogQuery, CatalogTimer};
+use super::{
+    CatalogAnswer, CatalogMessage, CatalogQuery, CatalogTimer, can_defer_work, has_previous_format,
+};
 use crate::schedule::TimerId;
 use crate::{Context, Instant, NodeId};
 
@@ -23,6 +26,12 @@ const GRACE_PERIOD: Duration = Duration::from_millis(50);
 
 /// Ten million rows need no summary at this depth, so a corrupt member of a fast majority may cause it.
 const SUSPICIOUS_DEPTH: u8 = 6;
+
+/// A large page has this many times `catalog_page_rows`.
+const LARGE_PAGE_FACTOR: usize = 8;
+/// A row that arrives during a step makes every peer send its page. That stays rare, because a large
+/// page is within a prefix of this depth, so within 1/256 of the key IDs.
+const MIN_LARGE_PAGE_DEPTH: u8 = 2;
 
 pub(super) struct Pass {
     /// The steps that have not started. The last is the next.
@@ -64,6 +73,8 @@ struct Step {
     timer: TimerId,
     /// When this node and a majority had answered.
     quorum_at: Option<Instant>,
+    /// When the necessary peers had answered. The own answer waits for the writes of earlier pages.
+    peers_answered_at: Option<Instant>,
 }
 
 /// How a step has ended.
@@ -117,6 +128,12 @@ impl Pass {
         self.steps.keys().copied()
     }
 
+    /// Counts the open steps that request no large page.
+    pub(super) fn count_small_steps(&self, context: &Context) -> usize {
+        let row_counts = self.steps.values().map(|step| step.work.estimate_row_count());
+        row_counts.filter(|row_count| *row_count <= context.limits.catalog_page_rows).count()
+    }
+
     /// Starts the next step, unless there is none or the window is full.
     pub(super) fn start_step(
         &mut self,
@@ -158,6 +175,7 @@ impl Pass {
             failure_count: self.failure_count,
             timer: context.start_timer(timeout, CatalogTimer::EndStep(step_id)),
             quorum_at: None,
+            peers_answered_at: None,
         };
         self.steps.insert(step_id, step);
         Some(())
@@ -193,6 +211,14 @@ impl Pass {
         };
         step.answers.extend(answer.filter(is_valid).map(|answer| (sender, answer)));
         let has_answered = |node_id: &NodeId| step.answers.contains_key(node_id);
+        if step.peers_answered_at.is_none()
+            && (step.awaited.iter().all(|node_id| *node_id == context.id)
+                || step
+                    .voters
+                    .has_majority(|node_id| *node_id == context.id || has_answered(node_id)))
+        {
+            step.peers_answered_at = Some(context.get_now());
+        }
         if step.quorum_at.is_none()
             && has_answered(&context.id)
             && step.voters.has_majority(has_answered)
@@ -212,8 +238,17 @@ impl Pass {
 
     /// Returns `None` if the step is not open.
     pub(super) fn end_step(&mut self, context: &mut Context, step_id: u64) -> Option<StepOutcome> {
-        let Step { voters, work, awaited, answers, reservation, failure_count, timer, quorum_at } =
-            self.steps.remove(&step_id)?;
+        let Step {
+            voters,
+            work,
+            awaited,
+            answers,
+            reservation,
+            failure_count,
+            timer,
+            quorum_at,
+            peers_answered_at,
+        } = self.steps.remove(&step_id)?;
         context.cancel_timer(timer);
         let is_empty = |answer: &CatalogAnswer| matches!(answer, CatalogAnswer::Summaries(summaries) if **summaries == [Summary::default(); CHILD_COUNT]);
         self.was_step_needless = answers.values().all(is_empty);
@@ -225,7 +260,11 @@ impl Pass {
         let mut round_trips = Vec::from_iter(round_trips);
         round_trips.sort_unstable();
         let round_trip = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
-        self.window.record_step(reservation, quorum_at.unwrap_or(context.get_now()), round_trip);
+        self.window.record_step(
+            reservation,
+            peers_answered_at.unwrap_or(context.get_now()),
+            round_trip,
+        );
         self.late_peers.retain(|peer| !answers.contains_key(peer));
         let outcome = match work {
             // Without a source, every peer sends its rows. So another one is tried first.
@@ -278,19 +317,29 @@ impl Pass {
     ) -> Page {
         let mut finished = Page { parent, child_mask: 0 };
         let mut pages = Vec::new();
-        let page_rows = self.window.get_size().min(context.limits.catalog_page_rows) as u64;
+        // Only the round is awaited, so any other pass saves bytes instead of steps.
+        let is_awaited = !can_defer_work(context);
+        let has_large_pages = is_awaited
+            && parent.depth >= MIN_LARGE_PAGE_DEPTH
+            && !context.links.get_cell_peers().iter().any(|id| has_previous_format(context, *id));
+        let [row_count, large_row_count] = [1, if has_large_pages { LARGE_PAGE_FACTOR } else { 1 }]
+            .map(|factor| {
+                self.window.get_size().min(factor * context.limits.catalog_page_rows) as u64
+            });
         let decide_step = |index: usize, is_dense| {
             let get_summary = |(node_id, answer): (&NodeId, &CatalogAnswer)| match answer {
                 CatalogAnswer::Summaries(summaries) => Some((*node_id, summaries[index])),
                 _ => None,
             };
             let summaries: BTreeMap<_, Summary> = answers.iter().filter_map(get_summary).collect();
-            decide_child_step(voters, context.id, &summaries, page_rows, is_dense)
+            let limits = PageLimits { row_count, large_row_count, is_dense };
+            decide_child_step(voters, context.id, &summaries, limits)
         };
-        // Only the round is awaited, so any other pass saves bytes instead of steps.
+        // Without stored summaries, a split makes each peer read all rows of the child too.
         let is_differing = |index: &usize| decide_step(*index, true) != ChildStep::Finish;
-        let is_dense = !context.catalog.is_finished
-            && (0..CHILD_COUNT).filter(is_differing).count() >= CHILD_COUNT / 2;
+        let is_dense = is_awaited
+            && (parent.depth + 1 >= STORED_DEPTH
+                || (0..CHILD_COUNT).filter(is_differing).count() >= CHILD_COUNT / 2);
         for index in 0..CHILD_COUNT {
             let child = parent.get_child(index);
             let page = Page { parent, child_mask: 1 << index };

@@ -9,11 +9,9 @@ use std::time::Duration;
 
 use super::decide::has_witnesses;
 use super::table::{CatalogTable, start_table_job};
-use super::{CatalogMessage, CatalogResult, CatalogTimer, MAX_MESSAGE_ROWS, Row};
+use super::{CatalogMessage, CatalogResult, CatalogTimer, MAX_MESSAGE_ROWS, MIN_LINK_FORMAT, Row};
 use crate::{Context, Instant, KeyId, NodeId};
 
-/// The first link format that has the messages of a replication.
-const MIN_LINK_FORMAT: u8 = 8;
 /// The pause after a batch, per cell peer. It bounds a node's frames and syncs at any request rate.
 const BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(1);
 /// S6: bounds the rows that one node can request per tick, and that it can attest per tick.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::LayoutId;
-use crate::encoding::hash_value;
+use crate::encoding::{hash_parts, hash_value};
 use crate::key::{KeyRecord, PackedEntry, VersionId};
 use crate::{KeyId, Namespace};
 
@@ -13,6 +13,9 @@ use crate::{KeyId, Namespace};
 pub const CHILD_COUNT: usize = 16;
 /// A [`Prefix`] of this depth has all 64 bits, and no children.
 pub(super) const MAX_DEPTH: u8 = 16;
+
+/// Exceeds the encoded length of a [`Row`].
+const MAX_ROW_LENGTH: usize = 128;
 
 /// Orders the versions of a key like [`VersionId`], without the record's digest.
 pub type VersionRank = (LayoutId, u64);
@@ -53,7 +56,9 @@ impl Row {
     }
 
     pub(super) fn compute_hash(&self) -> u128 {
-        u128::from_le_bytes(hash_value("keymend/7/catalog-row", self))
+        let mut buffer = [0; MAX_ROW_LENGTH];
+        let bytes = postcard::to_slice(self, &mut buffer).expect("the buffer fits any row");
+        u128::from_le_bytes(hash_parts("keymend/7/catalog-row", &[bytes]))
     }
 }
 

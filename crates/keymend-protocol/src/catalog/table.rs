@@ -12,7 +12,7 @@ use crate::schedule::JobResult;
 use crate::{Completion, Context, KeyId};
 
 /// Summaries are stored down to this depth, where 10 million rows give 153 per prefix.
-const STORED_DEPTH: u8 = 4;
+pub(super) const STORED_DEPTH: u8 = 4;
 
 /// The highest row of each key. A crash may undo unsynced writes, and a driver may drop damaged
 /// rows, because the cell has the same ones. Each method returns `None` if the store fails.
@@ -177,7 +177,10 @@ impl CatalogTable<'_> {
     pub(super) fn read_page(&mut self, page: Page, limit: usize) -> Option<Vec<Row>> {
         let mut rows = Vec::new();
         for child in page.list_children() {
-            rows.extend(self.read_rows(child.get_key_range(), limit + 1 - rows.len())?);
+            match self.read_rows(child.get_key_range(), limit + 1 - rows.len())? {
+                child_rows if rows.is_empty() => rows = child_rows,
+                child_rows => rows.extend(child_rows),
+            }
         }
         (rows.len() <= limit).then_some(rows)
     }

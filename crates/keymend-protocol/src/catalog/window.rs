@@ -9,6 +9,13 @@ const MIN_ROW_COUNT: usize = 32;
 /// A step that exceeds the round trip of its links by this much shows a queue on a link or at a disk.
 const SLOW_STEP_DURATION: Duration = Duration::from_millis(250);
 
+/// About 1 MB. A larger window could delay signing frames on a fast link too, so it changes cautiously.
+const CAUTIOUS_ROW_COUNT: usize = 16_384;
+/// Above [`CAUTIOUS_ROW_COUNT`], this replaces [`SLOW_STEP_DURATION`].
+const CAUTIOUS_STEP_DURATION: Duration = Duration::from_millis(100);
+/// There, the window grows by its size divided by this in each round trip.
+const CAUTIOUS_GROWTH_DIVISOR: usize = 8;
+
 /// Doubles in each round trip while it is used, and halves in each that has a slow step.
 pub(super) struct RowWindow {
     row_count: usize,
@@ -61,11 +68,15 @@ impl RowWindow {
         if self.reduced_at.is_some_and(|time| reservation.started_at < time) {
             return;
         }
-        if answered_at - reservation.started_at >= round_trip + SLOW_STEP_DURATION {
+        let (max_delay, growth_divisor) = match self.row_count > CAUTIOUS_ROW_COUNT {
+            true => (CAUTIOUS_STEP_DURATION, CAUTIOUS_GROWTH_DIVISOR),
+            false => (SLOW_STEP_DURATION, 1),
+        };
+        if answered_at - reservation.started_at >= round_trip + max_delay {
             self.row_count = MIN_ROW_COUNT.max(self.row_count / 2);
             self.reduced_at = Some(answered_at);
         } else if reservation.is_window_used {
-            self.row_count += reservation.row_count;
+            self.row_count += reservation.row_count / growth_divisor;
         }
     }
 }
