@@ -16,7 +16,7 @@ use crate::{Client, Error, Key};
 const BATCH_SIZE: usize = 512;
 /// The consecutive batches that go to one cell.
 const BATCHES_PER_CELL: usize = 16;
-const CONCURRENCY_PER_NODE: usize = 128;
+const CONCURRENCY_PER_NODE: usize = 256;
 const MAX_CONCURRENCY: usize = 16_384;
 /// How often a key is requested with a new request ID.
 const MAX_REQUEST_ID_COUNT: usize = 4;
@@ -28,6 +28,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A slower batch shows a queue. Longer queues add no throughput, and make nodes look unreachable.
 const TARGET_BATCH_DURATION: Duration = Duration::from_millis(1500);
+/// The window starts at its maximum divided by this, where the nodes begin to share packets.
+const INITIAL_WINDOW_DIVISOR: usize = 6;
 
 /// The number of batches in flight. It follows their duration, so it finds the cluster's capacity.
 struct Window {
@@ -39,7 +41,8 @@ struct Window {
 
 impl Window {
     fn new(max_batch_count: usize) -> Self {
-        Self { batch_count: 1, max_batch_count, min_duration: Duration::MAX }
+        let batch_count = max_batch_count.div_ceil(INITIAL_WINDOW_DIVISOR);
+        Self { batch_count, max_batch_count, min_duration: Duration::MAX }
     }
 
     fn record_duration(&mut self, duration: Duration) {

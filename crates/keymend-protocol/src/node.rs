@@ -919,6 +919,11 @@ impl Node {
         self.context.has_concurrent_recoveries()
     }
 
+    /// Returns how long background work should wait for more of its kind, beside many dealings.
+    pub fn get_batching_interval(&self) -> Duration {
+        self.lifecycle.get_batching_interval(&self.context)
+    }
+
     /// R9: returns the part of their full speed at which moves run at present.
     pub fn get_background_share(&self) -> f64 {
         self.context.get_background_share()

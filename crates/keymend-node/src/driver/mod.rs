@@ -72,7 +72,7 @@ pub(crate) struct Driver {
     pending_merges: Vec<(MergeStep, MergeReply)>,
     /// The state whose clients the HTTP handlers have.
     published_digest: Option<StateDigest>,
-    /// The writes of this turn.
+    /// The writes that the storage thread has not received.
     writes: Vec<(WriteId, Write)>,
     /// Reused for each read.
     frames: Vec<Frame>,
@@ -171,6 +171,7 @@ impl Driver {
     fn run_turn(&mut self, events: &mut Vec<Event>) -> (Instant, Instant) {
         let start = self.update_time();
         self.pacer.record_turn(start);
+        self.pacer.set_batching_interval(self.node.get_batching_interval());
         let is_audit_stalled =
             self.services.audit.update_stall(start, self.node.get_audit_event_age());
         let is_audit_available = self.services.audit.is_available();
@@ -197,7 +198,9 @@ impl Driver {
         let node_deadline = self.node.get_next_timeout();
         let node_deadline = node_deadline.map(|time| self.services.clock.convert_instant(time));
         let slice_deadline = self.has_background_work().then_some(now);
-        let deadlines = [node_deadline, self.links.get_flush_deadline(), slice_deadline];
+        let commit_deadline = (!self.writes.is_empty()).then(|| self.pacer.get_commit_time());
+        let deadlines =
+            [node_deadline, self.links.get_flush_deadline(), slice_deadline, commit_deadline];
         (now, deadlines.into_iter().flatten().fold(now + MAX_SLEEP, Instant::min))
     }
 
@@ -404,7 +407,8 @@ impl Driver {
             self.execute_actions();
         }
         self.scheduler.submit_remaining_jobs(|| self.node.has_concurrent_recoveries());
-        if !self.writes.is_empty() {
+        if !self.writes.is_empty() && (self.pacer.get_commit_time() <= now || self.is_stopping) {
+            self.pacer.record_commit(now);
             self.services.store.submit_writes(std::mem::take(&mut self.writes));
         }
     }

@@ -28,6 +28,9 @@ const MIN_INTERVAL: Duration = Duration::from_millis(1);
 /// R9: on a node that is not paced, signing waits for this much background work, and one handler.
 const MIN_SLICE_DURATION: Duration = Duration::from_micros(250);
 
+/// A dealing has 4 commits and 11 hops in series, so the commits add about a tenth to its duration.
+const COMMITS_PER_BATCHING_INTERVAL: u32 = 4;
+
 // The driver's task and the runtime's hooks run on the same thread.
 thread_local! {
     static RESUME_AT: Cell<Option<Instant>> = const { Cell::new(None) };
@@ -47,6 +50,8 @@ pub(super) struct Pacer {
     background_share: f32,
     /// The duration of the slices since `measured_at`.
     background_time: Duration,
+    batching_interval: Duration,
+    committed_at: Instant,
 }
 
 impl Pacer {
@@ -56,6 +61,8 @@ impl Pacer {
             signing_share: 0.0,
             background_share: 0.0,
             background_time: Duration::ZERO,
+            batching_interval: Duration::ZERO,
+            committed_at: now,
         }
     }
 
@@ -78,6 +85,22 @@ impl Pacer {
         self.background_time += duration;
     }
 
+    /// Sets the value of [`keymend_protocol::Node::get_batching_interval`].
+    pub fn set_batching_interval(&mut self, interval: Duration) {
+        self.batching_interval = interval;
+    }
+
+    /// Records that the storage thread has received writes at `now`.
+    pub fn record_commit(&mut self, now: Instant) {
+        self.committed_at = now;
+    }
+
+    /// Returns when the storage thread may receive the next writes.
+    pub fn get_commit_time(&self) -> Instant {
+        self.committed_at
+            + discard_short_interval(self.batching_interval / COMMITS_PER_BATCHING_INTERVAL)
+    }
+
     /// Returns the time after which a slice starts no further handler.
     pub fn get_slice_duration(&self) -> Duration {
         MIN_SLICE_DURATION.max(self.get_wake_interval() / 2)
@@ -92,6 +115,7 @@ impl Pacer {
             Priority::Background => {
                 let share = self.signing_share + self.background_share;
                 scale_interval(MAX_WRITE_INTERVAL, PACED_BUSY_SHARES, share)
+                    .max(discard_short_interval(self.batching_interval))
             }
         }
     }
@@ -113,9 +137,11 @@ fn scale_interval(
     share: f32,
 ) -> Duration {
     let level = ((share - start) / (end - start)).clamp(0.0, 1.0);
-    Some(max_interval.mul_f32(level))
-        .filter(|interval| *interval >= MIN_INTERVAL)
-        .unwrap_or_default()
+    discard_short_interval(max_interval.mul_f32(level))
+}
+
+fn discard_short_interval(interval: Duration) -> Duration {
+    if interval >= MIN_INTERVAL { interval } else { Duration::ZERO }
 }
 
 fn add_busy_time(now: Instant) {
@@ -165,6 +191,18 @@ mod tests {
         run_turns(&mut pacer, 1000, 100, 900);
         assert_eq!(pacer.get_write_interval(Priority::Signing), Duration::ZERO);
         assert_eq!(pacer.get_write_interval(Priority::Background), MAX_WRITE_INTERVAL);
+    }
+
+    /// R9
+    #[test]
+    fn batching_interval_delays_only_background_frames_and_commits() {
+        let start = Instant::now();
+        let mut pacer = Pacer::new(start);
+        assert_eq!(pacer.get_commit_time(), start);
+        pacer.set_batching_interval(Duration::from_millis(40));
+        assert_eq!(pacer.get_write_interval(Priority::Signing), Duration::ZERO);
+        assert_eq!(pacer.get_write_interval(Priority::Background), Duration::from_millis(40));
+        assert_eq!(pacer.get_commit_time(), start + Duration::from_millis(10));
     }
 
     #[test]

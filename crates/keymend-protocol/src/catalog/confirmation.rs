@@ -19,7 +19,8 @@ use crate::{Context, Instant, KeyId, NodeId};
 /// The timeout of a wait. The slowest holder's round trip extends it twice, up to [`MAX_TIMEOUT`].
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT: Duration = Duration::from_secs(3);
-/// A wait repeats its request to all holders this often.
+/// A wait repeats its request to all holders this often. An acknowledgement in the first interval shows
+/// a busy cell, and saves that repetition. Later ones save none, since a corrupt witness can time them.
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// No answer waits for a node for this long after it has missed a timeout, unless it meets another.
 const LATE_PERIOD: Duration = Duration::from_secs(10);
@@ -44,6 +45,8 @@ struct Wait {
     awaited_nodes: BTreeSet<NodeId>,
     /// The further acknowledgements with which no majority lacks the row, even if all holders do.
     required_count: usize,
+    has_acknowledgement: bool,
+    is_first_interval: bool,
     deadline: Instant,
 }
 
@@ -81,7 +84,16 @@ impl Confirmations {
         let (request, deadline) = (Some(request), context.get_now() + timeout);
         self.wait_count += 1;
         let wait_id = (row.key_id, self.wait_count);
-        let wait = Wait { row, holders, request, awaited_nodes, required_count, deadline };
+        let wait = Wait {
+            row,
+            holders,
+            request,
+            awaited_nodes,
+            required_count,
+            has_acknowledgement: false,
+            is_first_interval: true,
+            deadline,
+        };
         self.waits.insert(wait_id, wait);
         context.start_timer(RETRY_INTERVAL, CatalogTimer::RetryConfirmation(wait_id));
         self.advance_wait(context, wait_id);
@@ -98,6 +110,7 @@ impl Confirmations {
         for (wait_id, wait) in self.waits.range_mut((row.key_id, 0)..=(row.key_id, u64::MAX)) {
             if row.rank >= wait.row.rank && wait.awaited_nodes.remove(&sender) {
                 wait.required_count = wait.required_count.saturating_sub(1);
+                wait.has_acknowledgement = true;
                 self.late_nodes.remove(&sender);
                 wait_ids.push(*wait_id);
             }
@@ -112,8 +125,10 @@ impl Confirmations {
             self.late_nodes.extend(late_nodes.into_iter().map(|node_id| (node_id, now)));
         }
         self.advance_wait(context, wait_id);
-        let Some(wait) = self.waits.get(&wait_id) else { return };
-        if wait.request.is_some() {
+        let Some(wait) = self.waits.get_mut(&wait_id) else { return };
+        let is_progressing =
+            std::mem::take(&mut wait.is_first_interval) && wait.has_acknowledgement;
+        if !is_progressing && wait.request.is_some() {
             request_attestations(context, wait.holders.map(|holder| (holder, wait.row)));
         }
         let delay = RETRY_INTERVAL.min(wait.deadline - now);

@@ -7,6 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use keymend_crypto::THRESHOLD;
+
 use super::decide::has_witnesses;
 use super::table::{CatalogTable, start_table_job};
 use super::{CatalogMessage, CatalogResult, CatalogTimer, MAX_MESSAGE_ROWS, MIN_LINK_FORMAT, Row};
@@ -101,7 +103,9 @@ impl Replication {
             let senders =
                 current.entry(key).or_insert_with(|| previous.remove(&key).unwrap_or_default());
             senders.insert(sender);
-            if cells.iter().any(|cell| has_witnesses(&cell.members, |id| senders.contains(id))) {
+            if senders.len() >= THRESHOLD
+                && cells.iter().any(|cell| has_witnesses(&cell.members, |id| senders.contains(id)))
+            {
                 current.remove(&key);
                 insert_bounded(&mut self.unwritten_rows, key);
                 self.unproven_rows.remove(&key);

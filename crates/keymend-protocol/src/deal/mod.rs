@@ -84,6 +84,12 @@ const MIN_REQUEST_WINDOW: usize = 16;
 /// ends before it would be repeated, and a signing request behind them before it is refused.
 const SETTLEMENT_TARGET: Duration = Duration::from_millis(1200);
 
+/// The batching interval per cell peer, so that a node sends at most 1,250 small packets per second.
+const BATCHING_INTERVAL_PER_PEER: Duration = Duration::from_micros(800);
+/// The coordinated dealings from which the whole interval applies. A lower count would sustain itself
+/// at ordinary rates, because each dealing stays open for about 10 intervals.
+const BATCHED_DEALING_COUNT: usize = 48;
+
 pub(crate) struct Dealings {
     coordinated: BTreeMap<DealingId, coordinator::DealingCoordination>,
     /// Client requests that wait for a slot in the window.
@@ -240,6 +246,18 @@ impl Lifecycle {
                 self.handle_dealing_refusal(context, sender, dealing_id, error)
             }
         }
+    }
+
+    /// Returns how long the frames of dealings should wait for others to the same peer.
+    ///
+    /// A dealing has 72 frames on 20 links. In a large cell each would have a packet of its own, which
+    /// costs more than its arithmetic. With many open dealings, only the throughput matters.
+    pub(crate) fn get_batching_interval(&self, context: &Context) -> Duration {
+        let open_count = self.dealings.coordinated.len()
+            + self.dealings.waiting.len()
+            + self.settlements.count_sessions();
+        let max_interval = BATCHING_INTERVAL_PER_PEER * context.links.get_cell_peers().len() as u32;
+        max_interval * open_count.min(BATCHED_DEALING_COUNT) as u32 / BATCHED_DEALING_COUNT as u32
     }
 
     /// P6: ends the sessions that cannot finish.

@@ -19,6 +19,7 @@ use crate::support::*;
 
 mod confirmation;
 mod handover;
+mod large_cells;
 mod replication;
 
 /// Exceeds an announcement's delay and a sync.

@@ -1,6 +1,10 @@
 //! K1: a client's answer waits for the row of its version, but no node outside the holders blocks it.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
+
+use keymend_sim::Verdict;
 
 use super::*;
 
@@ -65,6 +69,29 @@ fn two_holders_that_attest_nothing_keep_no_row_from_the_cell() {
     });
     let (row, _) = measure_refresh(&mut cluster, key_id);
     assert_eq!(count_durable_rows(&mut cluster, row), 4);
+}
+
+/// The acknowledgements of one node arrive at once, and those of the others late.
+#[test]
+fn early_acknowledgement_saves_only_the_first_repetition() {
+    for (delay_ms, is_repeated) in [(400, false), (600, true)] {
+        let (mut cluster, _, key_id, holders) = start_with_key(9);
+        cluster.run_for(SPREAD_TIME);
+        let (fast_node, request_count) = (find_outsider(&cluster, &holders), Rc::new(Cell::new(0)));
+        let count = request_count.clone();
+        cluster.set_frame_hook(move |sender, _, frame| match frame.message {
+            Message::Catalog(CatalogMessage::Acknowledgement(_)) if sender != fast_node => {
+                Verdict::Delay(Duration::from_millis(delay_ms))
+            }
+            Message::Catalog(CatalogMessage::AttestationRequest(_)) => {
+                count.set(count.get() + 1);
+                Verdict::Deliver
+            }
+            _ => Verdict::Deliver,
+        });
+        measure_refresh(&mut cluster, key_id);
+        assert_eq!(request_count.get() > 3, is_repeated, "delay_ms {delay_ms}");
+    }
 }
 
 /// P4

@@ -14,7 +14,7 @@ fn count_rows(cluster: &Cluster) -> Vec<usize> {
     node_ids.map(|node_id| cluster.get_disk(node_id).list_rows().len()).collect()
 }
 
-fn is_checked(cluster: &Cluster, node_id: NodeId) -> bool {
+pub(super) fn is_checked(cluster: &Cluster, node_id: NodeId) -> bool {
     !get_recovery(cluster, node_id).is_catalog_unchecked
 }
 
@@ -27,7 +27,7 @@ fn invent_row(cluster: &mut Cluster) -> Row {
 }
 
 /// Returns rows of an unknown layout, for which nobody is responsible, in random order.
-fn invent_unassigned_rows(cluster: &mut Cluster, row_count: u32) -> Vec<Row> {
+pub(super) fn invent_unassigned_rows(cluster: &mut Cluster, row_count: u32) -> Vec<Row> {
     let mut template = invent_row(cluster);
     template.rank.0.digest.0[0] ^= 1;
     let create_row = |index: u32| {
