@@ -140,6 +140,7 @@ impl Node {
     /// Advances the clocks.
     pub fn set_time(&mut self, time: Time) {
         self.context.keys.trim_unpacked_entries();
+        self.reconciler.traffic.detect_pause(&self.context, time.monotonic);
         if time.has_jumped_since(std::mem::replace(&mut self.context.time, time)) {
             // S9: another run of this process may have used them.
             self.signing.erase_secrets(&mut self.context);

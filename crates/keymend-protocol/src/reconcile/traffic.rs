@@ -1,6 +1,7 @@
 //! R11: what the peers' answers show about this node's link, for every request of a recovery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -19,11 +20,17 @@ const QUEUE_TARGET: Duration = Duration::from_millis(100);
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(15);
 /// How long a measured round trip counts as the delay without a queue, at least.
 const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(10);
+/// A timer that is this late shows that the host has paused the process.
+const MIN_PAUSE: Duration = Duration::from_millis(20);
+/// The pauses that are kept. They last longer than [`QUEUE_TARGET`] together.
+const MAX_PAUSE_COUNT: usize = 32;
 
 pub(crate) struct Traffic {
     /// In bytes.
     window: FlowWindow,
     peers: BTreeMap<NodeId, PeerProgress>,
+    /// The latest pauses of this process, oldest first.
+    pauses: VecDeque<Range<Instant>>,
 }
 
 #[derive(Clone, Copy)]
@@ -39,6 +46,7 @@ impl Default for Traffic {
         Self {
             window: FlowWindow::new(MIN_WINDOW_KEYS * BYTES_PER_KEY, QUEUE_TARGET),
             peers: BTreeMap::new(),
+            pauses: VecDeque::new(),
         }
     }
 }
@@ -55,6 +63,17 @@ impl Traffic {
 
     pub(crate) fn stamp_request(&self, context: &Context) -> RequestStamp {
         self.window.stamp_request(context.get_now())
+    }
+
+    /// Records a pause if the time advances to `now` far past a timer. A pass has one each millisecond.
+    pub(crate) fn detect_pause(&mut self, context: &Context, now: Instant) {
+        if now - context.get_now() >= MIN_PAUSE
+            && let Some(due_at) = context.timers.get_next_timeout()
+            && now - due_at >= MIN_PAUSE
+        {
+            self.pauses.drain(..self.pauses.len().saturating_sub(MAX_PAUSE_COUNT - 1));
+            self.pauses.push_back(due_at.max(context.get_now())..now);
+        }
     }
 
     /// Records the `answer` of `peer`, which needed `service_time` for it.
@@ -84,7 +103,11 @@ impl Traffic {
         progress.min_round_trips = progress.min_round_trips.map(|min| min.min(round_trip));
         progress.queue.record_answer(now, stamp);
         let byte_count = postcard::serialized_size(answer).unwrap_or_default();
-        self.window.record_answer(now, stamp, byte_count, [progress.min_round_trips[0], delay]);
+        // An answer that has waited for this process shows no queue on the link, and no idle link either.
+        let pauses = self.pauses.iter().map(|pause| pause.end - pause.start.max(sent_at));
+        let base_delay = progress.min_round_trips[0];
+        let delay = delay.saturating_sub(pauses.sum()).max(delay.min(base_delay + QUEUE_TARGET));
+        self.window.record_answer(now, stamp, byte_count, [base_delay, delay]);
     }
 
     /// Records that the queue of `peer` has advanced, even if by an answer whose request has timed out.

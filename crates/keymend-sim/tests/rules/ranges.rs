@@ -595,36 +595,30 @@ fn repeated_ranges_cannot_flood_the_audit_log_or_hide_a_further_key() {
     assert_eq!(events.last(), Some(&vec![key_id]));
 }
 
-mod known_issues {
-    use super::*;
-
-    /// R11: the node runs for a quarter of the time, as under heavy steal time. Its window takes each
-    /// pause for a queue on the link.
-    #[test]
-    #[should_panic(expected = "known issue: pauses of a replacement shrink its window")]
-    fn rebuild_slows_only_in_proportion_to_the_pauses_of_its_node() {
-        let mut rebuild = Rebuild::with_node_count(5, 3000);
-        for helper in rebuild.cluster.list_nodes() {
-            rebuild.cluster.set_link_delay(REQUESTER, helper, SECOND * 15 / 1000);
-            rebuild.cluster.set_link_delay(helper, REQUESTER, SECOND * 15 / 1000);
-        }
-        let run_time = SECOND / 20;
-        let [steady_count, paused_count] = [Duration::ZERO, 3 * run_time].map(|pause| {
-            start_rebuild(&mut rebuild, 1);
-            let (cluster, mut period_count) = (&mut rebuild.cluster, 0);
-            while cluster.get_disk(REQUESTER).entries.len() < rebuild.shares.len() {
-                cluster.run_for(run_time);
-                cluster.pause_node(REQUESTER);
-                cluster.run_for(pause);
-                cluster.resume_node(REQUESTER);
-                period_count += 1;
-                assert!(period_count < 1000, "the rebuild does not finish");
-            }
-            period_count
-        });
-        assert!(
-            paused_count <= 2 * steady_count,
-            "known issue: pauses of a replacement shrink its window: it ran for {paused_count} periods instead of {steady_count}"
-        );
+/// R11: the node runs for a quarter of the time, as under heavy steal time.
+#[test]
+fn rebuild_slows_only_in_proportion_to_the_pauses_of_its_node() {
+    let mut rebuild = Rebuild::with_node_count(5, 3000);
+    for helper in rebuild.cluster.list_nodes() {
+        rebuild.cluster.set_link_delay(REQUESTER, helper, SECOND * 15 / 1000);
+        rebuild.cluster.set_link_delay(helper, REQUESTER, SECOND * 15 / 1000);
     }
+    let run_time = SECOND / 20;
+    let [steady_count, paused_count] = [Duration::ZERO, 3 * run_time].map(|pause| {
+        start_rebuild(&mut rebuild, 1);
+        let (cluster, mut period_count) = (&mut rebuild.cluster, 0);
+        while cluster.get_disk(REQUESTER).entries.len() < rebuild.shares.len() {
+            cluster.run_for(run_time);
+            cluster.pause_node(REQUESTER);
+            cluster.run_for(pause);
+            cluster.resume_node(REQUESTER);
+            period_count += 1;
+            assert!(period_count < 1000, "the rebuild does not finish");
+        }
+        period_count
+    });
+    assert!(
+        paused_count <= 2 * steady_count,
+        "the node ran for {paused_count} periods instead of {steady_count}"
+    );
 }
