@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 /// A lookup reads and verifies one block of about 5 KB.
 pub(super) const MAX_BLOCK_ROWS: usize = 128;
+/// Exceeds the frame of a block whose rows all have different groups.
+const MAX_BLOCK_FRAME_LENGTH: usize = 16 * 1024;
 const CHECKSUM_LENGTH: usize = 16;
 const KEY_ID_LENGTH: usize = size_of::<KeyId>();
 const HASH_CONTEXT: &str = "keymend/7/catalog-frame";
@@ -68,6 +70,23 @@ pub(super) fn decode_frame<T: DeserializeOwned>(bytes: &mut &[u8]) -> io::Result
         (compute_checksum(payload) == *checksum).then(|| decode_value(payload))?
     };
     decode_first().ok_or_else(|| create_damage_error("a frame fails its checksum"))
+}
+
+/// Returns the blocks of the frames in `bytes`. A length can be damaged too, so the search for the next
+/// frame tries each offset.
+pub(super) fn list_intact_blocks(mut bytes: &[u8]) -> impl Iterator<Item = Block> {
+    std::iter::from_fn(move || {
+        while !bytes.is_empty() {
+            let max_length = bytes.len().min(MAX_BLOCK_FRAME_LENGTH);
+            let mut rest = &bytes[..max_length];
+            if let Ok(block) = decode_frame(&mut rest) {
+                bytes = &bytes[max_length - rest.len()..];
+                return Some(block);
+            }
+            bytes = &bytes[1..];
+        }
+        None
+    })
 }
 
 pub(super) fn create_damage_error(message: &str) -> io::Error {

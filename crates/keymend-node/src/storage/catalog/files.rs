@@ -14,7 +14,7 @@ use keymend_protocol::KeyId;
 use keymend_protocol::catalog::{CHILD_COUNT, CatalogStore, Prefix, Row, Summary};
 use keymend_store::AppendableFile;
 
-use super::block::{Block, MAX_BLOCK_ROWS, decode_frame, encode_frame, is_damage};
+use super::block::{Block, MAX_BLOCK_ROWS, encode_frame, is_damage, list_intact_blocks};
 use super::redb_import::{REDB_MAGIC, import_rows};
 use super::shard::Shard;
 
@@ -80,10 +80,10 @@ impl CatalogFiles {
             });
         }
         let bytes = log.read_bytes(0, log.get_length() as usize)?;
-        let (mut frames, mut rows) = (&bytes[..], Vec::new());
-        while let Ok(block) = decode_frame::<Block>(&mut frames) {
-            rows.extend(block.list_rows(&KeyId::MIN));
-        }
+        let mut rows = Vec::from_iter(
+            list_intact_blocks(&bytes)
+                .flat_map(|block| Vec::from_iter(block.list_rows(&KeyId::MIN))),
+        );
         // In this order, each block of a shard is read once.
         rows.sort_unstable();
         self.insert_unlogged_rows(rows)

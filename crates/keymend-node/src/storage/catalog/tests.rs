@@ -150,6 +150,23 @@ fn damaged_block_loses_no_other_block_and_no_recent_row() {
 }
 
 #[test]
+fn damaged_frame_of_the_log_loses_no_later_frame() {
+    let rows = create_rows(30);
+    // The offsets are in the first frame's length, checksum and payload.
+    for offset in [0, 3, 10, 100] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut files = open_files(directory.path(), 100);
+        rows.chunks(10).for_each(|rows| assert_eq!(files.raise_rows(rows.to_vec()), Some(10)));
+        let path = directory.path().join("catalog");
+        let mut content = fs::read(&path).unwrap();
+        content[offset] ^= 1;
+        fs::write(&path, content).unwrap();
+        let found = open_files(directory.path(), 100).read_rows(ALL_KEYS, usize::MAX).unwrap();
+        assert!(found == rows[10..], "offset {offset}: {} rows remain", found.len());
+    }
+}
+
+#[test]
 fn only_a_panic_of_the_redb_import_is_recoverable() {
     let (directory, rows) = (tempfile::tempdir().unwrap(), create_rows(1));
     let path = directory.path().join("catalog");
