@@ -28,8 +28,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A slower batch shows a queue. Longer queues add no throughput, and make nodes look unreachable.
 const TARGET_BATCH_DURATION: Duration = Duration::from_millis(1500);
-/// The window starts at its maximum divided by this, where the nodes begin to share packets.
-const INITIAL_WINDOW_DIVISOR: usize = 6;
+/// While batches take less than the target divided by this, each round multiplies the window by it.
+const FAST_GROWTH_FACTOR: u32 = 3;
 
 /// The number of batches in flight. It follows their duration, so it finds the cluster's capacity.
 struct Window {
@@ -41,14 +41,15 @@ struct Window {
 
 impl Window {
     fn new(max_batch_count: usize) -> Self {
-        let batch_count = max_batch_count.div_ceil(INITIAL_WINDOW_DIVISOR);
-        Self { batch_count, max_batch_count, min_duration: Duration::MAX }
+        Self { batch_count: 1, max_batch_count, min_duration: Duration::MAX }
     }
 
     fn record_duration(&mut self, duration: Duration) {
         self.min_duration = self.min_duration.min(duration);
         let is_queued = duration > TARGET_BATCH_DURATION.max(self.min_duration * 3 / 2);
-        let batch_count = if is_queued { self.batch_count - 1 } else { self.batch_count + 1 };
+        let is_fast = duration * FAST_GROWTH_FACTOR < TARGET_BATCH_DURATION;
+        let growth = if is_fast { FAST_GROWTH_FACTOR as usize - 1 } else { 1 };
+        let batch_count = if is_queued { self.batch_count - 1 } else { self.batch_count + growth };
         self.batch_count = batch_count.clamp(1, self.max_batch_count);
     }
 }

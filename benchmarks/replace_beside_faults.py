@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times the replacement of a node beside a lost key, and then beside the outage of another zone.
 
-It runs 6 nodes in 3 zones. With a million shares each, they need 12 GB of memory and 11 GB in TMPDIR.
+With a million shares each, its 6 nodes in 3 zones need 12 GB of memory, and 11 GB in TMPDIR.
 """
 
 import argparse
@@ -13,6 +13,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -40,7 +41,9 @@ class Cluster:
     def run_command(self, *arguments: object, check: bool = True) -> str:
         """Returns the standard output of the CLI."""
         command = [str(self.keymend), *map(str, arguments)]
-        result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True, check=False)
+        result = subprocess.run(
+            command, cwd=self.directory, capture_output=True, text=True, check=False
+        )
         if check and result.returncode != 0:
             raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr}")
         return result.stdout
@@ -50,7 +53,9 @@ class Cluster:
         for node_id in node_ids:
             command = [str(self.keymend), "node", "run", "--config", f"node-{node_id}/node.toml"]
             with (self.directory / f"node-{node_id}.log").open("ab") as log:
-                self.processes[node_id] = subprocess.Popen(command, cwd=self.directory, stdout=log, stderr=log)
+                self.processes[node_id] = subprocess.Popen(
+                    command, cwd=self.directory, stdout=log, stderr=log
+                )
 
     def kill_nodes(self, node_ids: Iterable[int]) -> None:
         """Kills each node, and waits for its exit."""
@@ -60,21 +65,29 @@ class Cluster:
 
     def get_status(self, node_id: int) -> dict[str, Any]:
         """Returns an empty status if the node does not answer."""
-        status: dict[str, Any] = json.loads(self.run_command("node", "status", node_id, "--json", check=False) or "{}")
+        status: dict[str, Any] = json.loads(
+            self.run_command("node", "status", node_id, "--json", check=False) or "{}"
+        )
         return status
 
     def is_recovered(self, node_id: int, field: str = "is_complete") -> bool:
         """Returns whether the node serves, has checked its catalog, and reports `field`."""
         status = self.get_status(node_id)
         recovery = status.get("recovery", {})
-        return status.get("state") == "serving" and recovery[field] and not recovery.get("is_catalog_unchecked")
+        return (
+            status.get("state") == "serving"
+            and recovery[field]
+            and not recovery.get("is_catalog_unchecked")
+        )
 
     def replace_node(self, node_id: int) -> float:
         """Replaces the node by a blank one, and returns the duration of its approval in seconds."""
         self.kill_nodes([node_id])
         shutil.rmtree(self.directory / f"node-{node_id}/data")
         (self.directory / f"node-{node_id}/sealing.key").unlink()
-        public_key = self.run_command("node", "init", "--config", f"node-{node_id}/node.toml").strip()
+        public_key = self.run_command(
+            "node", "init", "--config", f"node-{node_id}/node.toml"
+        ).strip()
         self.start_nodes([node_id])
         start = time.monotonic()
         self.run_command("node", "approve", node_id, "--public-key", public_key, *APPROVAL)
@@ -82,8 +95,14 @@ class Cluster:
 
     def print_peak_memory(self) -> None:
         """Prints the peak resident memory of each running process."""
-        texts = {node_id: Path(f"/proc/{item.pid}/status").read_text() for node_id, item in self.processes.items()}
-        sizes = {node_id: int(re.findall(r"VmHWM:\s+(\d+)", text)[0]) * 1024 // 10**6 for node_id, text in texts.items()}
+        texts = {
+            node_id: Path(f"/proc/{item.pid}/status").read_text()
+            for node_id, item in self.processes.items()
+        }
+        sizes = {
+            node_id: int(re.findall(r"VmHWM:\s+(\d+)", text)[0]) * 1024 // 10**6
+            for node_id, text in texts.items()
+        }
         print(f"  peak memory in MB, by node: {sizes}", flush=True)
 
 
@@ -98,11 +117,13 @@ def wait_until(condition: Callable[[], object], timeout_s: float = 300) -> float
 
 
 def lose_key(cluster: Cluster) -> int:
-    """Restores nodes 1 to 3 to before the creation of a key, and returns the node that does not hold it."""
+    """Restores 3 holders to before a new key, and returns the node that does not hold it."""
     restored_ids = {1, 2, 3}
     for node_id in restored_ids:
         cluster.processes[node_id].send_signal(signal.SIGSTOP)
-        shutil.copytree(cluster.directory / f"node-{node_id}/data", cluster.directory / f"node-{node_id}/backup")
+        shutil.copytree(
+            cluster.directory / f"node-{node_id}/data", cluster.directory / f"node-{node_id}/backup"
+        )
         cluster.processes[node_id].send_signal(signal.SIGCONT)
     cluster.run_command("cluster", "status", "--wait", "120s")
     holders: set[int] = set()
@@ -112,9 +133,14 @@ def lose_key(cluster: Cluster) -> int:
     cluster.kill_nodes(restored_ids)
     for node_id in restored_ids:
         shutil.rmtree(cluster.directory / f"node-{node_id}/data")
-        (cluster.directory / f"node-{node_id}/backup").rename(cluster.directory / f"node-{node_id}/data")
+        (cluster.directory / f"node-{node_id}/backup").rename(
+            cluster.directory / f"node-{node_id}/data"
+        )
     cluster.start_nodes(restored_ids)
-    wait_until(lambda: all(cluster.is_recovered(node_id, "unrecoverable") for node_id in restored_ids))
+    # An approval waits until the restarted nodes have verified their shares.
+    for field in ("unrecoverable", "has_settled_shares"):
+        for node_id in restored_ids:
+            wait_until(partial(cluster.is_recovered, node_id, field))
     return (set(NODE_IDS) - holders).pop()
 
 
@@ -132,12 +158,15 @@ def measure_replacements(cluster: Cluster, outage_s: float) -> None:
             for other in zone:
                 cluster.processes[other].send_signal(signal.SIGSTOP)
             time.sleep(outage_s)
-            print(f"  shares after the outage of nodes {zone}: {cluster.get_status(node_id)['keys']['held']}")
+            held_count = cluster.get_status(node_id)["keys"]["held"]
+            print(f"  shares after the outage of nodes {zone}: {held_count}")
             for other in zone:
                 cluster.processes[other].send_signal(signal.SIGCONT)
         duration_s = wait_until(lambda: cluster.get_status(node_id)["recovery"]["is_complete"])
-        print(f"  node {node_id} is complete {duration_s:.1f} s after the {'outage' if has_outage else 'approval'}")
-        print(f"  its catalog is checked {wait_until(lambda: cluster.is_recovered(node_id)):.1f} s later")
+        event = "outage" if has_outage else "approval"
+        print(f"  node {node_id} is complete {duration_s:.1f} s after the {event}")
+        duration_s = wait_until(partial(cluster.is_recovered, node_id))
+        print(f"  its catalog is checked {duration_s:.1f} s later")
         cluster.print_peak_memory()
         held_count = cluster.get_status(node_id)["keys"]["held"]
         if held_count != share_count:
@@ -156,8 +185,17 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         scenario_path, output_directory = Path(name, "scenario.toml"), Path(name, "harness")
         scenario_path.write_text(SCENARIO.format(key_count=arguments.key_count))
-        options = ["--output-dir", output_directory, "--binary", keymend, "--keep-data", "--no-history"]
-        subprocess.run([keymend.with_name("keymend-harness"), "run", scenario_path, *options], check=True)
+        options: list[str | Path] = [
+            "--output-dir",
+            output_directory,
+            "--binary",
+            keymend,
+            "--keep-data",
+            "--no-history",
+        ]
+        subprocess.run(
+            [keymend.with_name("keymend-harness"), "run", scenario_path, *options], check=True
+        )
         cluster = Cluster(keymend, next(output_directory.glob("data-*/cluster")))
         try:
             measure_replacements(cluster, arguments.outage_s)
