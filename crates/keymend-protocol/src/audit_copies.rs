@@ -3,11 +3,12 @@
 //! An event is covered once 3 other holders have it in a durable log, of which one is honest. Fewer
 //! suffice only if this node's log is stalled, and no other connected holder's log works.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_crypto::THRESHOLD;
+use keymend_crypto::repair::MaskSeed;
 
 use crate::api::{NodeFault, Request};
 use crate::cluster::Holders;
@@ -16,7 +17,11 @@ use crate::{AUDIT_STALL_TIMEOUT, AUDIT_WAIT_TIMEOUT, Context, Instant, NodeId};
 
 /// The first link format with [`SignMessage::AuditCopy`].
 const MIN_PEER_FORMAT: u8 = 8;
-const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(250);
+/// How often the unanswered copies are checked for holders with a new link.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// One link loses a copy only if its queue is full, and a slow volume answers late. So the same link
+/// repeats it only after this time, and then whenever its age has doubled.
+const MIN_RETRANSMISSION_AGE: Duration = Duration::from_secs(1);
 /// A longer time between two inputs shows that the process did not run.
 const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(1500);
 /// For how long no event waits for a holder that has let a copy time out, unless it answers again
@@ -29,7 +34,7 @@ pub(crate) struct AuditCopies {
     /// The events that an output waits for, and that are neither durable nor covered.
     unsent_events: BTreeMap<u64, (Arc<Request>, Holders)>,
     sent_events: BTreeMap<u64, SentEvent>,
-    retransmit_at: Instant,
+    check_at: Instant,
     /// The end of each holder's [`TIMEOUT_PENALTY`].
     penalties: BTreeMap<NodeId, Instant>,
     updated_at: Option<Instant>,
@@ -49,8 +54,9 @@ struct SentEvent {
     request: Arc<Request>,
     item_hash: [u8; 32],
     sent_at: Instant,
-    /// The other holders that have not answered.
-    pending_holders: BTreeSet<NodeId>,
+    retransmit_at: Instant,
+    /// The other holders that have not answered, each with the seed ID of the link that has its copy.
+    pending_holders: BTreeMap<NodeId, Option<u64>>,
     stored_count: usize,
 }
 
@@ -83,7 +89,7 @@ impl AuditCopies {
         // An answer to an earlier process can have the number of another item.
         if let Some(event) = self.sent_events.get_mut(&number)
             && event.item_hash == item_hash
-            && event.pending_holders.remove(&sender)
+            && event.pending_holders.remove(&sender).is_some()
         {
             event.stored_count += usize::from(is_stored);
         }
@@ -131,24 +137,29 @@ impl Context {
     pub(crate) fn advance_audit_copies(&mut self) -> Option<u64> {
         let now = self.get_now();
         let mut events = std::mem::take(&mut self.releases.copies.sent_events);
-        if now >= self.releases.copies.retransmit_at {
-            self.releases.copies.retransmit_at = now + RETRANSMISSION_INTERVAL;
-            let is_due = |event: &SentEvent| now - event.sent_at >= RETRANSMISSION_INTERVAL;
-            for (number, event) in events.iter().filter(|(_, event)| is_due(event)) {
+        if now >= self.releases.copies.check_at {
+            self.releases.copies.check_at = now + CHECK_INTERVAL;
+            for (number, event) in &mut events {
+                if now >= event.retransmit_at {
+                    event.retransmit_at = now + (now - event.sent_at);
+                    event.pending_holders.values_mut().for_each(|seed_id| *seed_id = None);
+                }
                 self.send_copies(*number, event);
             }
         }
         while let Some((number, (request, holders))) =
             self.releases.copies.unsent_events.pop_first()
         {
-            let event = SentEvent {
+            let other_holders = holders.into_iter().filter(|holder| *holder != self.id);
+            let mut event = SentEvent {
                 item_hash: request.item.compute_hash(),
                 request,
                 sent_at: now,
-                pending_holders: holders.into_iter().filter(|holder| *holder != self.id).collect(),
+                retransmit_at: now + MIN_RETRANSMISSION_AGE,
+                pending_holders: other_holders.map(|holder| (holder, None)).collect(),
                 stored_count: 0,
             };
-            self.send_copies(number, &event);
+            self.send_copies(number, &mut event);
             events.insert(number, event);
         }
         while let Some(entry) = events.first_entry()
@@ -162,9 +173,14 @@ impl Context {
         first_number
     }
 
-    fn send_copies(&mut self, number: u64, event: &SentEvent) {
-        for &holder in &event.pending_holders {
-            if event.stored_count < THRESHOLD && self.can_log_copies(holder) {
+    fn send_copies(&mut self, number: u64, event: &mut SentEvent) {
+        for (&holder, sent_seed_id) in &mut event.pending_holders {
+            let seed_id = self.links.get_mask_seed(holder).map(MaskSeed::get_id);
+            if event.stored_count < THRESHOLD
+                && seed_id != *sent_seed_id
+                && self.can_log_copies(holder)
+            {
+                *sent_seed_id = seed_id;
                 let request = Arc::clone(&event.request);
                 self.send_message(holder, SignMessage::AuditCopy { number, request });
             }
@@ -190,7 +206,7 @@ impl Context {
         let is_awaited = |holder: &NodeId| {
             self.can_log_copies(*holder) && penalties.get(holder).is_none_or(|end| now >= *end)
         };
-        let awaited = Vec::from_iter(event.pending_holders.iter().copied().filter(is_awaited));
+        let awaited = Vec::from_iter(event.pending_holders.keys().copied().filter(is_awaited));
         if now - event.sent_at < AUDIT_STALL_TIMEOUT {
             return awaited.is_empty();
         }

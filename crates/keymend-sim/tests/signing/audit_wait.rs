@@ -1,12 +1,17 @@
 //! T4, D3: signatures wait for the audit volumes of their signers.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_protocol::api::{ErrorCode, NodeFault, Operation};
 use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::message::Message;
+use keymend_protocol::sign::SignMessage;
 use keymend_protocol::{NodeId, StallPolicy};
-use keymend_sim::{AuditTiming, Cluster, ClusterOptions, create_sign_arguments};
+use keymend_sim::{AuditTiming, Cluster, ClusterOptions, Verdict, create_sign_arguments};
 
 fn start_with_key(scheme: Scheme, stall_policy: StallPolicy) -> (Cluster, CertifiedRecord) {
     let mut cluster = Cluster::start(ClusterOptions { stall_policy, ..Default::default() });
@@ -86,6 +91,43 @@ fn signature_does_not_precede_late_logs() {
             "{scheme}: {latency_ms} ms, {node_ids:?}"
         );
     }
+}
+
+type CopyCounts = Rc<RefCell<BTreeMap<(NodeId, NodeId, u64), usize>>>;
+
+/// Counts the transmissions of each audit copy to each holder, and drops the first `dropped_count`.
+fn count_audit_copies(cluster: &mut Cluster, dropped_count: usize) -> CopyCounts {
+    let counts = CopyCounts::default();
+    let hook_counts = counts.clone();
+    cluster.set_frame_hook(move |sender, recipient, frame| {
+        let Message::Sign(SignMessage::AuditCopy { number, .. }) = frame.message else {
+            return Verdict::Deliver;
+        };
+        let mut counts = hook_counts.borrow_mut();
+        let count = counts.entry((sender, recipient, number)).or_default();
+        *count += 1;
+        if *count <= dropped_count { Verdict::Drop } else { Verdict::Deliver }
+    });
+    counts
+}
+
+#[test]
+fn slow_volumes_cause_no_retransmission_of_audit_copies() {
+    let (mut cluster, key) = start_with_key(Scheme::Ed25519, StallPolicy::Sign);
+    slow_volumes(&mut cluster, &[1, 2, 3, 4, 5], [0, 900]);
+    let counts = count_audit_copies(&mut cluster, 0);
+    measure_signing(&mut cluster, &key).unwrap();
+    assert_eq!(counts.borrow().values().max(), Some(&1));
+}
+
+/// T4
+#[test]
+fn audit_copy_that_is_lost_twice_is_logged_before_the_stall_timeout() {
+    let (mut cluster, key) = start_with_key(Scheme::Ed25519, StallPolicy::Sign);
+    slow_volumes(&mut cluster, &[1], [60_000, 0]);
+    count_audit_copies(&mut cluster, 2);
+    let (latency_ms, node_ids) = sign_and_list_logs(&mut cluster, &key).unwrap();
+    assert!(latency_ms < 3000 && node_ids.len() >= 3, "{latency_ms} ms, {node_ids:?}");
 }
 
 #[test]
