@@ -16,6 +16,10 @@ const MIN_LEVEL: u32 = MAX_LEVEL / 32;
 /// then rises to [`LASTING_MIN_LEVEL`] within the same time again, so that a drain still ends.
 const CONGESTION_TIMEOUT: Duration = Duration::from_secs(8);
 const LASTING_MIN_LEVEL: u32 = MAX_LEVEL * 3 / 8;
+/// A signature that takes longer, besides [`SIGNATURE_ROUND_TRIPS`] to the median peer, starts that
+/// timeout again. The minimum would otherwise saturate a machine that signing alone keeps busy.
+const MAX_SIGNATURE_DURATION: Duration = Duration::from_millis(100);
+const SIGNATURE_ROUND_TRIPS: u32 = 3;
 /// Without signing for this long, nothing is slowed.
 const SIGNING_MEMORY: Duration = Duration::from_secs(2);
 /// A longer mean wait shows that about 70% of the cores are busy. That leaves room for the burst of
@@ -30,7 +34,7 @@ pub(crate) struct Throttle {
     /// Smoothed over about 4 samples.
     core_wait: Duration,
     sampled_at: Instant,
-    /// Since when `core_wait` has exceeded its limit.
+    /// Since when `core_wait` has exceeded its limit, and no signature has been slow.
     congested_since: Option<Instant>,
     /// The newest layout at the last sample.
     layout: Option<LayoutId>,
@@ -56,6 +60,20 @@ impl Context {
     /// Notes that this node takes part in a signature.
     pub(crate) fn record_signing(&mut self) {
         self.throttle.active_until = self.get_now() + SIGNING_MEMORY;
+    }
+
+    /// Notes that this node has answered a request with a signature after `duration`.
+    pub(crate) fn record_signature_duration(&mut self, duration: Duration) {
+        if duration <= MAX_SIGNATURE_DURATION || self.throttle.congested_since.is_none() {
+            return;
+        }
+        let peers = self.links.get_cell_peers().iter();
+        let mut round_trips = Vec::from_iter(peers.filter_map(|id| self.links.get_round_trip(*id)));
+        round_trips.sort_unstable();
+        let round_trip = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
+        if duration > MAX_SIGNATURE_DURATION + SIGNATURE_ROUND_TRIPS * round_trip {
+            self.throttle.congested_since = None;
+        }
     }
 
     /// Adjusts the level to `core_wait`, the event loop's mean wait for a core since the last call.

@@ -320,10 +320,12 @@ impl Context {
         requester: Requester,
         mut result: Result<Response, RequestError>,
     ) {
+        let is_signature = matches!(result, Ok(Response::Signature(_)));
+        if is_signature {
+            self.record_signature_duration(self.get_now() - requester.call.received_at);
+        }
         // After a pause, an input can precede the timer of the deadline.
-        if matches!(result, Ok(Response::Signature(_)))
-            && self.get_now() > requester.call.get_deadline()
-        {
+        if is_signature && self.get_now() > requester.call.get_deadline() {
             let message =
                 format!("remaining_ms elapsed before node_id {} had the signature", self.id);
             result = Err(RequestError::new(ErrorCode::Unavailable, message));
