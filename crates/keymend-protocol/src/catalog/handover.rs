@@ -21,6 +21,13 @@ use crate::{Context, KeyId, NodeId};
 /// The rows that one job reads, and those that it selects at most.
 const SLICE_ROWS: usize = 4096;
 const MAX_BATCH_ROWS: usize = 512;
+/// Moves add rows to a batch up to this count. It exceeds [`WITNESS_AGE`] ticks at their default rate.
+const MAX_MOVED_ROWS: usize = 2048;
+/// R9: the new holders of a moved key announce its row, and their cell stores it within this many ticks.
+/// This node's attestation then suffices, while each further witness would send a frame to each member.
+const ANNOUNCED_AGE: u32 = 2;
+/// The age in ticks from which other witnesses attest the row of a moved key too.
+const WITNESS_AGE: u32 = ANNOUNCED_AGE + 2;
 /// The witnesses of one request beside this node. They can include 2 corrupt nodes.
 const OTHER_WITNESS_COUNT: usize = 5;
 /// The attempts, one per tick, before other witnesses are asked. The first only dials the new cell.
@@ -49,6 +56,8 @@ struct PendingRow {
     row: Row,
     layout_index: usize,
     acknowledging_nodes: BTreeSet<NodeId>,
+    /// The ticks since the move. The row of a scan starts at [`ANNOUNCED_AGE`].
+    age: u32,
 }
 
 #[derive(Default)]
@@ -165,20 +174,21 @@ impl Handover {
     }
 
     /// Adds the row of `entry` to the batch if it is a forwarding record, in the step in which its
-    /// share stops counting as awaiting a move. A scan finds the rows that exceed [`MAX_BATCH_ROWS`].
+    /// share stops counting as awaiting a move. A scan finds the rows that exceed [`MAX_MOVED_ROWS`].
     pub(super) fn record_moved_key(&mut self, entry: &PackedEntry) {
         let forwarded_row = has_forwarding_record(entry).then(|| Row::from_entry(entry)).flatten();
         let Some((row, node_id)) = forwarded_row.zip(self.selection.node_id) else { return };
         match self.selection.find_layout_index(node_id, Some(entry), &row) {
-            Some(_) if self.batch.len() >= MAX_BATCH_ROWS => self.needs_scan = true,
-            Some(layout_index) => self.insert_row(row, layout_index),
+            Some(_) if self.batch.len() >= MAX_MOVED_ROWS => self.needs_scan = true,
+            Some(layout_index) => self.insert_row(row, layout_index, 0),
             None => {}
         }
     }
 
-    fn insert_row(&mut self, row: Row, layout_index: usize) {
+    fn insert_row(&mut self, row: Row, layout_index: usize, age: u32) {
         if row.is_replacement_for(self.batch.get(&row.key_id).map(|pending| &pending.row)) {
-            let pending = PendingRow { row, layout_index, acknowledging_nodes: BTreeSet::new() };
+            let pending =
+                PendingRow { row, layout_index, acknowledging_nodes: BTreeSet::new(), age };
             self.batch.insert(row.key_id, pending);
         }
     }
@@ -226,7 +236,9 @@ impl Handover {
             return;
         };
         self.next_key_id = next_key_id;
-        rows.into_iter().for_each(|(row, layout_index)| self.insert_row(row, layout_index));
+        for (row, layout_index) in rows {
+            self.insert_row(row, layout_index, ANNOUNCED_AGE);
+        }
         self.request_batch(context);
         self.schedule_slice(context);
     }
@@ -287,14 +299,20 @@ impl Handover {
             self.selection.old_layouts.iter().filter_map(|layout| layout.find_cell(context.id));
         let witnesses = Vec::from_iter(cells.map(|cell| select_witnesses(context, cell, rotation)));
         let mut requests = Vec::new();
-        for PendingRow { row, layout_index, .. } in self.batch.values() {
+        for PendingRow { row, layout_index, age, .. } in self.batch.values_mut() {
+            let is_moved =
+                context.keys.get_entries().get(&row.key_id).is_some_and(has_forwarding_record);
+            let age = std::mem::replace(age, age.saturating_add(1));
+            if is_moved && age < WITNESS_AGE {
+                requests.extend((age >= ANNOUNCED_AGE).then_some((context.id, *row)));
+                continue;
+            }
             // The former holders have the row of a moved key first, and a pass brings it to the others.
-            let holders = (rotation.is_multiple_of(2)
-                && context.keys.get_entries().get(&row.key_id).is_some_and(has_forwarding_record))
-            .then(|| {
-                self.selection.old_layouts[*layout_index].select_holders(row.key_id.get_seed())
-            })
-            .filter(|holders| holders.contains(&context.id));
+            let holders = (rotation.is_multiple_of(2) && is_moved)
+                .then(|| {
+                    self.selection.old_layouts[*layout_index].select_holders(row.key_id.get_seed())
+                })
+                .filter(|holders| holders.contains(&context.id));
             let witnesses = holders.as_ref().map_or(&witnesses[*layout_index][..], |ids| &ids[..]);
             requests.extend(witnesses.iter().map(|witness| (*witness, *row)));
         }

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
+use keymend_protocol::catalog::CatalogMessage;
 use keymend_protocol::deal::DealMessage;
 use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::route::RouteMessage;
-use keymend_sim::Cluster;
+use keymend_sim::{Cluster, ClusterOptions};
 
 use crate::moves::{replace_all_holders, set_move_rate};
 use crate::support::*;
@@ -71,6 +72,39 @@ fn moves_slow_down_only_while_signing_waits_for_a_core_and_never_stop() {
 #[test]
 fn wait_that_slower_moves_do_not_end_delays_a_drain_only_briefly() {
     assert_eq!(count_moves(true, LONG_WAIT, 16 * SECOND), 200);
+}
+
+#[test]
+fn lasting_wait_raises_the_share_only_while_signatures_are_prompt_for_their_links() {
+    for (job_ms, delay_ms, is_raised) in [(0, 0, true), (0, 60, true), (60, 0, false)] {
+        let link_delay = Duration::from_millis(delay_ms) + Duration::from_micros(250);
+        let mut cluster = Cluster::start(ClusterOptions { link_delay, ..Default::default() });
+        let key = cluster.create_key(Scheme::Ed25519);
+        for node_id in cluster.list_nodes() {
+            cluster.set_job_time(node_id, Duration::from_millis(job_ms));
+        }
+        run_with_core_wait(&mut cluster, Some(&key), LONG_WAIT, 17 * SECOND);
+        let expected = if is_raised { 3.0 / 8.0 } else { 1.0 / 32.0 };
+        let share = cluster.get_node(NodeId(1)).get_background_share();
+        assert_eq!(share, expected, "job_ms {job_ms}, delay_ms {delay_ms}");
+    }
+}
+
+/// K5: each former holder tells each member of the new cell once.
+#[test]
+fn announced_move_needs_no_attestation_of_other_witnesses() {
+    let (mut cluster, keys, new_holders) = start_paused_moves(50);
+    let row_counts = record_messages(&mut cluster, |_, _, message| match message {
+        Message::Catalog(CatalogMessage::Attestation(rows)) => Some(rows.len()),
+        _ => None,
+    });
+    set_move_rate(&mut cluster, 2, 50);
+    cluster.wait_until("no key awaits a move", |cluster| {
+        (1..=5).all(|id| cluster.get_node(NodeId(id)).get_status().keys.awaiting_move == Some(0))
+    });
+    let row_count: usize = row_counts.take().into_iter().sum();
+    let expected = keys.len() * 5 * new_holders.len();
+    assert!((expected..expected * 3 / 2).contains(&row_count), "{row_count} attested rows");
 }
 
 #[test]
