@@ -9,7 +9,7 @@ use multiversion::{multiversion, target::target_cfg_f};
 use super::{BitColumn, BitColumns, ScalarColumn, SecretArray, Seeds, Values, Word};
 use crate::ecdsa::{
     hash::Digest,
-    parameters::{BASE_OT_COUNT, PAD_WIDTH},
+    parameters::{BASE_OT_COUNT, DIGIT_COUNT, PAD_WIDTH},
 };
 
 const INITIAL_VALUE: [u32; 4] = [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a];
@@ -57,6 +57,28 @@ pub fn expand_pads<const N: usize>(
     expand_values(key, values, shift, first_index, words.expect("a pad has 8 words"));
 }
 
+/// Fills `column` with the extended output of `BLAKE3(key, "")`. Without AVX-512, the `blake3` crate
+/// computes one block of it at a time.
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+pub fn expand_key(key: &Digest, column: &mut ScalarColumn<DIGIT_COUNT>) {
+    const PAIR_COUNT: usize =
+        size_of::<ScalarColumn<DIGIT_COUNT>>().div_ceil(128).next_multiple_of(16);
+    let (key, has_avx512) = (read_key(key), target_cfg_f!(target_feature = "avx512f"));
+    let mut words = [[[0; 4]; PAIR_COUNT]; 32];
+    for pair in 0..PAIR_COUNT {
+        let counters = [2 * pair as u32, 2 * pair as u32 + 1];
+        let blocks = compress_twice(&key, [&[0; 16]; 2], 0, counters, has_avx512);
+        for word in 0..32 {
+            words[word][pair] = blocks[word / 16][word % 16].to_le_bytes();
+        }
+    }
+    for (pair, output) in column.as_flattened_mut().as_chunks_mut::<32>().0.iter_mut().enumerate() {
+        for word in 0..32 {
+            output[word] = words[word][pair];
+        }
+    }
+}
+
 /// Expands each `value ⊕ shift` to `WORD_COUNT` words, which is at most two blocks.
 #[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
 fn expand_values<const N: usize, const WORD_COUNT: usize>(
@@ -69,7 +91,7 @@ fn expand_values<const N: usize, const WORD_COUNT: usize>(
     let (key, has_avx512) = (read_key(key), target_cfg_f!(target_feature = "avx512f"));
     for index in 0..N {
         let message = read_message(values, shift, first_index, index);
-        let blocks = compress_twice(&key, [&message, &message], [0, 1], has_avx512);
+        let blocks = compress_twice(&key, [&message, &message], INPUT_SIZE, [0, 1], has_avx512);
         for word in 0..WORD_COUNT {
             output[word][index] = blocks[word / 16][word % 16].to_le_bytes();
         }
@@ -106,6 +128,7 @@ fn read_message<const N: usize>(
 fn compress_twice(
     key: &[u32; 8],
     messages: [&[u32; 16]; 2],
+    input_size: u32,
     counters: [u32; 2],
     has_avx512: bool,
 ) -> [[u32; 16]; 2] {
@@ -113,7 +136,7 @@ fn compress_twice(
     for (state, counter) in states.iter_mut().zip(counters) {
         state[..8].copy_from_slice(key);
         state[8..12].copy_from_slice(&INITIAL_VALUE);
-        state[12..].copy_from_slice(&[counter, 0, INPUT_SIZE, FLAGS]);
+        state[12..].copy_from_slice(&[counter, 0, input_size, FLAGS]);
     }
     unroll!(round in [0, 1, 2, 3, 4, 5, 6] {
         unroll!(first_step in [0, 4] {

@@ -32,7 +32,7 @@ mod tree;
 pub use self::{
     binary_field::hash_columns,
     buffer::{SecretArray, SecretBuffer, Zeroed},
-    expand::{expand_columns, expand_pads},
+    expand::{expand_columns, expand_key, expand_pads},
     gadget::Gadget,
     node_hash::expand_blocks,
     scalars::{ScalarColumn, add_selected, are_canonical, combine_columns, subtract_and_offset},

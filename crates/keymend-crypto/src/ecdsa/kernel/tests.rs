@@ -69,6 +69,10 @@ fn expansion_equals_keyed_blake3() {
     for (index, column) in columns.iter().enumerate() {
         assert_eq!(*column, expand_with_library(&key, read_value(&seeds, index), index));
     }
+    let (mut gadget, mut expected) = (ScalarColumn::ZERO, [0; 32 * DIGIT_COUNT]);
+    expand_key(&key, &mut gadget);
+    blake3::Hasher::new_keyed(&key).finalize_xof().fill(&mut expected);
+    assert_eq!(gadget.as_flattened().as_flattened(), expected);
     let mut pads = [ScalarColumn::ZERO; 3];
     let shift: u128 = rng.random();
     expand_pads(&key, &rows, &shift.to_le_bytes(), 7, &mut pads);

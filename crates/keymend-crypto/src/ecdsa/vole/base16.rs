@@ -102,8 +102,7 @@ pub(super) fn derive_tree_key(pad_key: &Digest) -> Digest {
 
 pub(super) fn expand_gadget(seed: &[u8; 32]) -> Gadget<DIGIT_COUNT> {
     let mut column = ScalarColumn::ZERO;
-    let mut output = blake3::Hasher::new_keyed(&hash_parts("gadget seed", &[seed])).finalize_xof();
-    output.fill(column.as_flattened_mut().as_flattened_mut());
+    kernel::expand_key(&hash_parts("gadget seed", &[seed]), &mut column);
     Gadget::from_column(&column)
 }
 
