@@ -9,9 +9,13 @@ use super::{
     AwaitingRound1, Round1Message, Round2Message, SenderVole, SigningError,
     hash::{Digest, hash_parts},
     input_check::InputCheck,
+    parameters::INPUT_COUNT,
     signer::{Signer, compute_points},
 };
-use crate::PointBytes;
+use crate::{
+    PointBytes,
+    group::{Group, dispatch},
+};
 
 /// A signer that has sent its round 2 messages and waits for those of its peers.
 pub struct AwaitingRound2 {
@@ -51,26 +55,28 @@ impl AwaitingRound1 {
         let [first, second] = outputs.each_ref().map(|output| &output.outputs);
         secrets.sender_outputs = [first[0] + second[0], first[1] + second[1]];
         let [key_point] = compute_points([secrets.inputs[1]]);
-        let replies = [0, 1].map(|position| {
-            let (peer, result) = (&signer.peers[position], &outputs[position]);
-            let mut reply = Round2Message {
-                session,
-                nonce_point: signer.nonce_point,
-                mask_offset: peer.mask_offset,
-                opening: signer.opening,
-                key_point,
-                output_points: Vec::new(),
-                input_offsets: result.input_offsets,
-            };
-            for check in
-                InputCheck::list_checks(kinds[position], [signer.index, peer.index], &reply)
-            {
-                reply
-                    .output_points
-                    .extend(compute_points([check.combine_scalars(&result.outputs)]));
-            }
-            reply
+        let mut replies = [0, 1].map(|position| Round2Message {
+            session,
+            nonce_point: signer.nonce_point,
+            mask_offset: signer.peers[position].mask_offset,
+            opening: signer.opening,
+            key_point,
+            output_points: Vec::new(),
+            input_offsets: outputs[position].input_offsets,
         });
+        // The points of both replies share one inversion.
+        let mut scalars = Zeroizing::new(Vec::with_capacity(2 * INPUT_COUNT));
+        let [first_count, _] = [0, 1].map(|position| {
+            let route = [signer.index, signer.peers[position].index];
+            let checks = InputCheck::list_checks(kinds[position], route, &replies[position]);
+            scalars.extend(
+                checks.iter().map(|check| check.combine_scalars(&outputs[position].outputs)),
+            );
+            checks.len()
+        });
+        replies[0].output_points =
+            dispatch!(const Secp256k1, G => G::encode_generator_multiples(&scalars));
+        replies[1].output_points = replies[0].output_points.split_off(first_count);
         signer.require_live_setups()?;
         let peer_commitments = messages.map(|message| [message.session_nonce, message.commitment]);
         Ok((AwaitingRound2 { signer, session, key_point, peer_commitments }, replies))
