@@ -493,10 +493,20 @@ fn pools_grow_during_an_outage() {
 /// R9: at 500 signatures/s, each holder uses 1,000 VOLEs/s.
 #[test]
 fn pools_of_a_hot_key_stop_growing_at_one_second_of_their_use() {
+    check_final_pool_size(500);
+}
+
+#[test]
+fn other_pools_stop_growing_at_five_seconds_of_their_use() {
+    check_final_pool_size(100);
+}
+
+/// Requires that 3 holders who sign `rate` times per second keep their pools at about 500 VOLEs.
+fn check_final_pool_size(rate: u32) {
     let mut fixture = start_compact_holders();
-    sign_steadily(&mut fixture, 1500, SECOND / 500);
+    sign_steadily(&mut fixture, 1500, SECOND / rate);
     fixture.take_messages();
-    sign_steadily(&mut fixture, 1000, SECOND / 500);
+    sign_steadily(&mut fixture, 1000, SECOND / rate);
     let messages = fixture.take_messages();
     let vole_count: usize =
         messages.iter().filter_map(get_refill).map(|refill| refill.requests.len()).sum();

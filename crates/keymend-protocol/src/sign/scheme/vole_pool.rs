@@ -40,11 +40,12 @@ const SURPLUS_TIME: Duration = Duration::from_secs(10);
 const VOLE_CREDIT: usize = 200;
 /// The credit that a used VOLE earns besides its replacement, so a pool in use grows by half of that use.
 const GROWTH_CREDIT: usize = VOLE_CREDIT / 2;
-/// R9: on a node that uses more VOLEs per second, a pool grows only to [`BUSY_SURPLUS_TIME`] of its use.
-/// Such nodes limit a cluster in an outage, and growth would add half to their traffic.
+/// That growth adds half to the traffic of an outage, so it ends once the pool lasts for this long.
+const GROWTH_TARGET: Duration = Duration::from_secs(5);
+/// R9: the same on a node that uses over [`BUSY_NODE_RATE`] VOLEs per second. Such nodes limit the
+/// cluster's capacity. It outlasts a refill on a machine whose host withholds its cores.
+const BUSY_GROWTH_TARGET: Duration = Duration::from_secs(1);
 const BUSY_NODE_RATE: u32 = 512;
-/// Outlasts a refill on a machine whose host withholds its cores.
-const BUSY_SURPLUS_TIME: Duration = Duration::from_secs(1);
 /// Limits the VOLEs of a surplus in transit, and those that unused credit pays for.
 const MAX_SURPLUS_WINDOW: usize = 64;
 /// After this time a refill counts as lost. Nothing of it is ever sent again. It is long, because
@@ -111,8 +112,8 @@ impl VolePool {
     ) -> Option<ReceiverVole> {
         self.usage.record_events(now, 1);
         self.consumed_count += 1;
-        let is_growing = node_rate <= BUSY_NODE_RATE
-            || self.receiver_halves.len() < self.usage.estimate_count(now, BUSY_SURPLUS_TIME);
+        let target = if node_rate > BUSY_NODE_RATE { BUSY_GROWTH_TARGET } else { GROWTH_TARGET };
+        let is_growing = self.receiver_halves.len() < self.usage.estimate_count(now, target);
         self.add_credit(VOLE_CREDIT + GROWTH_CREDIT * usize::from(is_growing));
         let half = self.receiver_halves.take_oldest();
         self.waiters.extend(half.is_none().then_some((now, session_id)));
