@@ -476,6 +476,16 @@ def test_new_call_after_a_kill_and_an_empty_lookup_pays_once(service, has_other_
     assert service.chain.eth.get_balance(withdrawal["to"]) == 2 * ETHER
 
 
+def test_gateway_pays_if_it_cannot_create_the_default_history_file(service):
+    for path in service.history_directory.glob("gateway-history.*"):
+        path.unlink()
+    # Permissions would not stop root.
+    (service.history_directory / "gateway-history.sqlite").symlink_to("absent/file")
+    service.restart_gateway(keeps_history=True)
+    withdrawal = service.build_withdrawal()
+    service.assert_paid_once([withdrawal], [service.withdraw_with_retries(withdrawal)])
+
+
 def test_history_is_not_sent_to_another_chain_with_the_same_id(service):
     old_withdrawal = service.build_withdrawal()
     service.withdraw_with_retries(old_withdrawal)
