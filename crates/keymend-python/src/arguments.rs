@@ -21,8 +21,13 @@ pub(crate) struct SignRequest {
 impl SignRequest {
     pub(crate) fn from_object(request: &Bound<PyAny>) -> PyResult<Self> {
         let py = request.py();
+        let get_field = |name| {
+            request
+                .getattr(name)
+                .map_err(|error| reject_input(format_args!("expected a SignRequest: {error}")))
+        };
         let get_option =
-            |name| request.getattr(name).map(|value| Some(value).filter(|value| !value.is_none()));
+            |name| get_field(name).map(|value| Some(value).filter(|value| !value.is_none()));
         let payload =
             match (get_option(intern!(py, "message"))?, get_option(intern!(py, "digest"))?) {
                 (Some(message), None) => {
@@ -32,10 +37,10 @@ impl SignRequest {
                 _ => return Err(reject_input("exactly one of message and digest must be set")),
             };
         let arguments = SignArguments {
-            key_id: parse_text("key_id", &request.getattr(intern!(py, "key_id"))?)?,
+            key_id: parse_text("key_id", &get_field(intern!(py, "key_id"))?)?,
             payload,
-            derivation_path: extract_path(&request.getattr(intern!(py, "derivation_path"))?)?,
-            tweak: extract_tweak(&request.getattr(intern!(py, "tweak"))?)?,
+            derivation_path: extract_path(&get_field(intern!(py, "derivation_path"))?)?,
+            tweak: extract_tweak(&get_field(intern!(py, "tweak"))?)?,
         };
         validate_sign_arguments(&arguments).map_err(|error| reject_input(error.message))?;
         let request_id = get_option(intern!(py, "request_id"))?;

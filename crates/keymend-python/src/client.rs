@@ -261,7 +261,9 @@ impl Client {
     }
 
     /// The result is JSON text.
-    fn get_node_status(&self, node_id: u32) -> PyResult<Call> {
+    fn get_node_status(&self, node_id: &Bound<PyAny>) -> PyResult<Call> {
+        let node_id: u32 =
+            node_id.extract().map_err(|error| reject_input(format_args!("node_id: {error}")))?;
         self.start_call(|client| async move {
             let status = client.get_node_status(NodeId(node_id)).await?;
             Ok(serde_json::to_string(&status).expect("the status was decoded from JSON"))

@@ -12,6 +12,7 @@ from keymend import (
     AsyncClient,
     ClusterState,
     KeymendError,
+    RefusedError,
     RequestTimeoutError,
     SignRequest,
     UnreachableError,
@@ -113,3 +114,12 @@ def test_request_without_a_quorum_times_out_and_is_logged(cluster, client, caplo
     assert isinstance(error.value, TimeoutError)
     [message] = caplog.messages
     assert f"request_id={'ab' * 16}" in message
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
+def test_refused_request_is_logged(cluster, client, caplog):
+    key = client.create_key("wallets", "ed25519")
+    cluster.approve_change("key", "disable", key.key_id)
+    with pytest.raises(RefusedError):
+        client.sign(key.key_id, message=b"", request_id="cd" * 16)
+    assert f"request_id={'cd' * 16}" in caplog.text

@@ -134,3 +134,13 @@ def test_reports_refusals(cluster, client):
         pytest.raises(RefusedError, match="unauthenticated"),
     ):
         stranger.sign(key.key_id, digest=DIGEST)
+
+
+def test_argument_of_another_type_is_invalid_input(client):
+    key_id = client.create_key("wallets", "ed25519").key_id
+    signature, error = client.sign_batch([SignRequest(key_id, message=b"message"), None])
+    assert isinstance(signature, Signature)
+    assert isinstance(error, InvalidInputError)
+    assert "expected a SignRequest" in str(error)
+    with pytest.raises(InvalidInputError, match="node_id"):
+        client.get_node_status(-1)

@@ -1,5 +1,5 @@
 import { createInputError, type ErrorBody, KeymendError } from "./error.js";
-import { createNativeClient, executeOperation, type NativeClient } from "./native.js";
+import { createNativeClient, encodeArgument, executeOperation, type NativeClient } from "./native.js";
 import type * as Api from "./types.js";
 
 type ItemResult = { request_id: string } & (
@@ -49,7 +49,7 @@ export class Client {
 
   /** Returns a signature or an error for each of 1 to 4,096 requests. If one is malformed, it signs none. */
   async signBatch(requests: readonly Api.SignRequest[]): Promise<(Api.Signature | KeymendError)[]> {
-    const operation = { sign: { items: requests.map(encodeItem) } };
+    const operation = { sign: { items: encodeArgument("requests", () => requests.map(encodeItem)) } };
     const { results } = await executeOperation<{ results: ItemResult[] }>(this.#native, operation);
     return results.map(decodeResult);
   }
@@ -69,7 +69,8 @@ export class Client {
 
   /** Signs `message` with the prefix of EIP-191. A string is UTF-8 text, even if it starts with `0x`. */
   async signPersonalMessage(account: Api.Account, message: string | Uint8Array): Promise<Api.Hex> {
-    return (await this.#signTransaction<Api.Hex>(account, { personal_message: Buffer.from(message) })).signed;
+    const bytes = encodeArgument("message", () => Buffer.from(message));
+    return (await this.#signTransaction<Api.Hex>(account, { personal_message: bytes })).signed;
   }
 
   /** Signs each segwit or Taproot input of `accounts` and their children. A string is base64. */
@@ -133,7 +134,7 @@ function decodeResult(item: ItemResult): Api.Signature | KeymendError {
 }
 
 function encodeBase64(value: string | Uint8Array): string {
-  return typeof value === "string" ? value : Buffer.from(value).toString("base64");
+  return typeof value === "string" ? value : encodeArgument("the transaction", () => Buffer.from(value).toString("base64"));
 }
 
 /** Returns the address of `account` on a chain, if the key has that chain's scheme and can sign. */

@@ -21,8 +21,17 @@ export function createNativeClient(options: ClientOptions): NativeClient {
   }
 }
 
+/** Returns the result of `encode`, which fails for a missing value and past the maximum length of a string. */
+export function encodeArgument<Result>(name: string, encode: () => Result): Result {
+  try {
+    return encode();
+  } catch (error) {
+    throw error instanceof KeymendError ? error : createInputError(`cannot encode ${name}: ${String(error)}`);
+  }
+}
+
 export async function executeOperation<Result>(client: NativeClient, operation: object | string): Promise<Result> {
-  const text = await client.executeOperation(JSON.stringify(operation, replaceValue));
+  const text = await client.executeOperation(encodeArgument("the call", () => JSON.stringify(operation, replaceValue)));
   const answer = JSON.parse(text) as ({ result: Result } | { error: ErrorBody }) & { warnings: string[] };
   for (const warning of answer.warnings) {
     process.emitWarning(warning, "KeymendWarning");

@@ -29,6 +29,9 @@ test("names each invalid argument", async () => {
   for (const [call, expected] of [
     [() => client.sign({ keyId, message, path: "m/0" }), /no field "path"/],
     [() => client.sign({ keyId, message: "abcd" }), /Uint8Array/],
+    [() => client.sign(undefined), /cannot encode requests/],
+    [() => client.signPersonalMessage(keyId, undefined), /cannot encode message/],
+    [() => client.signPsbt(keyId, undefined), /cannot encode the transaction/],
     [() => client.createKey("default", "rsa"), /scheme/],
     [() => client.getKey(`${keyId}/`), /derivation_path/],
     [() => client.signEthereumTransaction(settings.ecdsaKeyId, { value: 1e18 }), /value: .* use a bigint/],
