@@ -3,6 +3,8 @@
 //! Any response shows that a node is reachable, so a busy client sends no extra traffic and an idle
 //! one sends none at all. A node is probed only when a caller needs to know and has no recent answer.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -115,6 +117,11 @@ pub(crate) struct Prediction {
 }
 
 impl Prediction {
+    /// Returns whether the node answers and coordinates requests itself.
+    pub(crate) fn is_serving(&self) -> bool {
+        self.reachability == Reachability::Responsive && !self.is_warming_up
+    }
+
     /// Returns the time by which the node answers later than usual.
     pub(crate) fn get_delay(&self) -> Duration {
         self.response_time - self.usual_response_time
@@ -143,11 +150,15 @@ impl Health {
         let silence = self.probed_at.map(|probed_at| now - probed_at).unwrap_or_default();
         if self.failure.is_some() || silence > REACHABILITY_TIMEOUT + 4 * round_trip {
             Reachability::Unreachable
-        } else if silence >= SILENCE_TIMEOUT + 2 * self.get_round_trip() {
+        } else if silence >= self.get_silence_timeout() {
             Reachability::Silent
         } else {
             Reachability::Responsive
         }
+    }
+
+    fn get_silence_timeout(&self) -> Duration {
+        SILENCE_TIMEOUT + 2 * self.get_round_trip()
     }
 
     fn get_round_trip(&self) -> Duration {
@@ -461,11 +472,37 @@ impl Endpoint {
             health.response_time.record_request(now);
             let endpoint = self.clone();
             health.probe = Some(tokio::spawn(async move {
-                endpoint.run_probe().await;
+                tokio::select! {
+                    biased;
+                    () = endpoint.run_probe() => {}
+                    never = endpoint.probe_zone_after_silence(now) => match never {},
+                }
                 endpoint.health.lock().probe = None;
                 endpoint.probe_progress.notify_waiters();
             }));
         }
+    }
+
+    /// S5: if the node falls silent after `probed_at`, probes the connected nodes of its zone. A client
+    /// with few calls would otherwise find a zone's failure node by node, each time with a slow call.
+    async fn probe_zone_after_silence(&self, probed_at: Instant) -> Infallible {
+        let silence_timeout = self.health.lock().get_silence_timeout();
+        sleep_until(probed_at + silence_timeout).await;
+        let is_new_silence = self.health.lock().probed_at == Some(probed_at);
+        let view =
+            self.cluster.upgrade().filter(|_| is_new_silence).map(|cluster| cluster.get_view());
+        if let Some(view) = view {
+            let zone = view.get_zone(self.node_id);
+            for other in
+                view.endpoints.values().filter(|other| view.get_zone(other.node_id) == zone)
+            {
+                let mut health = other.health.lock();
+                if health.last_answer < Some(probed_at) && health.get_open_connection().is_some() {
+                    other.start_probe(&mut health);
+                }
+            }
+        }
+        pending().await
     }
 
     /// Runs overlapping attempts until the node answers anything. The next caller restarts it.

@@ -40,6 +40,8 @@ pub(crate) struct Query<'a> {
     pub(crate) needs_holder: bool,
     /// Whether no holder that is warming up is of use beside 3 others, even if those are `tried`.
     pub(crate) needs_warm_holder: bool,
+    /// Whether the `tried` nodes have failed or are late, possibly with their whole zones.
+    pub(crate) avoids_tried_zones: bool,
 }
 
 /// A selected node.
@@ -49,6 +51,12 @@ pub(crate) struct Route {
     pub(crate) duration: Duration,
     /// The time by which the node answers later than usual.
     pub(crate) delay: Duration,
+}
+
+impl View {
+    pub(crate) fn get_zone(&self, node_id: NodeId) -> Option<&str> {
+        Some(self.state.get_nodes().get(&node_id)?.zone.as_ref())
+    }
 }
 
 impl Client {
@@ -66,19 +74,29 @@ impl Client {
             });
             let holders = holders.iter().flatten();
             // A holder that is warming up answers probes promptly, but forwards to the others.
-            let fastest = holders.clone().map(|(_, prediction, _)| {
-                let is_serving = prediction.reachability == Reachability::Responsive
-                    && !prediction.is_warming_up;
-                (!is_serving, prediction.response_time)
-            });
+            let fastest = (holders.clone())
+                .map(|(_, prediction, _)| (!prediction.is_serving(), prediction.response_time));
             let (_, fastest) = fastest.min().unwrap_or_default();
             let warm_holders = holders.clone().filter(|(_, prediction, _)| {
                 prediction.reachability != Reachability::Unreachable && !prediction.is_warming_up
             });
             let has_warm_quorum = query.needs_warm_holder && warm_holders.count() >= THRESHOLD;
             needs_holder |= has_warm_quorum;
+            let is_in_tried_zone = |endpoint: &Endpoint| {
+                let zone = view.get_zone(endpoint.node_id);
+                query.tried.iter().any(|node_id| view.get_zone(*node_id) == zone)
+            };
+            let has_other_zone = query.avoids_tried_zones
+                && holders.clone().any(|(endpoint, prediction, _)| {
+                    let excess = prediction.response_time.saturating_sub(fastest);
+                    prediction.is_serving()
+                        && usual_duration + excess < time.get_remaining()
+                        && !unconnected.contains(&endpoint.node_id)
+                        && !is_in_tried_zone(endpoint)
+                });
             let plans = holders.filter(|(endpoint, prediction, _)| {
-                let is_useless = needs_holder && prediction.is_warming_up;
+                let is_useless = (needs_holder && prediction.is_warming_up)
+                    || (has_other_zone && is_in_tried_zone(endpoint));
                 !is_useless
                     && !query.tried.contains(&endpoint.node_id)
                     && !unconnected.contains(&endpoint.node_id)

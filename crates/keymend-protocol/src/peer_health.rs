@@ -61,9 +61,7 @@ pub(crate) struct PeerHealth {
 impl PeerHealth {
     /// Notes any signing message. The first for `attempt_id` is a sample, even if that attempt has ended.
     pub(crate) fn record_message(&mut self, now: Instant, attempt_id: Option<AttemptId>) {
-        if self.get_silence(now) >= MIN_OUTAGE {
-            self.unstable_until = now + OUTAGE_SUSPICION;
-        }
+        self.end_silence(now);
         self.heard_at = now;
         let index = attempt_id.and_then(|id| self.proposals.iter().position(|sent| sent.0 == id));
         if let Some((_, sent_at)) =
@@ -72,6 +70,17 @@ impl PeerHealth {
             self.response_time.record_response(now, sent_at);
             self.job_delay = self.job_delay.min(now - sent_at);
         }
+    }
+
+    fn end_silence(&mut self, now: Instant) {
+        if self.has_outage(now) {
+            self.unstable_until = now + OUTAGE_SUSPICION;
+        }
+    }
+
+    /// Returns whether the peer has owed an answer for so long that its link can be in TCP's backoff.
+    pub(crate) fn has_outage(&self, now: Instant) -> bool {
+        self.get_silence(now) >= MIN_OUTAGE
     }
 
     /// Notes the answer to the probe of `sent_at`.
@@ -89,13 +98,15 @@ impl PeerHealth {
     }
 
     /// Forgets the measurements of an earlier link, whose requests stay unanswered.
-    pub(crate) fn reset_measurements(&mut self) {
+    pub(crate) fn reset_measurements(&mut self, now: Instant) {
+        self.end_silence(now);
         let Self { link_round_trip, avoided_until, open_attempt_count, is_recovered, .. } = *self;
         *self = Self {
             link_round_trip,
             avoided_until,
             open_attempt_count,
             is_recovered,
+            unstable_until: self.unstable_until,
             ..Self::default()
         };
     }

@@ -316,7 +316,16 @@ impl<'a> Dispatch<'a> {
             && self.overloads.is_proved(&view.state, seed, ErrorCode::Overloaded);
         let needs_warm_holder = is_optional && !self.is_late(now) && self.key_votes.is_empty();
         let (age, tried) = (now - self.started, &self.tried[..]);
-        let query = Query { seed, age, tried, needs_holder, needs_warm_holder, used_nodes: &[] };
+        let query = Query {
+            seed,
+            age,
+            tried,
+            used_nodes: &[],
+            needs_holder,
+            needs_warm_holder,
+            avoids_tried_zones: !tried.is_empty()
+                && matches!(self.request.item.operation, Operation::Sign(_)),
+        };
         self.client.select_route(&view, query, now).or_else(|| {
             // A read that one node has answered needs more, which may all be non-holders.
             let has_votes = !self.key_votes.is_empty();

@@ -1,13 +1,14 @@
-//! P4, S6: the calls that wait while all nodes are down.
+//! P4, S6: the calls that wait while all nodes are down, or a whole zone.
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use keymend_sim_network::Link;
 use keymend_types::api::{ErrorCode, RequestError};
 use tokio::time::{Instant, sleep};
 
-use super::fixture::NODE_COUNT;
-use super::mock::{MockCluster, Reply};
+use super::fixture::{NODE_COUNT, get_zone};
+use super::mock::{MockCluster, Reply, get_address};
 use crate::retry_window::MIN_WINDOW_SIZE;
 use crate::{Client, NodeId, Result};
 
@@ -69,4 +70,35 @@ async fn short_overload_after_a_long_outage_fails_no_call() {
         false => Reply::Answer(response),
     });
     measure_backlog(&mut cluster, &client, 100, Duration::from_secs(6)).await.unwrap();
+}
+
+/// S5: the nearest holders share a zone, and the retry must not try the second one.
+#[tokio::test(start_paused = true)]
+async fn one_call_finds_the_failure_of_a_zone() {
+    let cluster = MockCluster::start().await;
+    let (arguments, holders) = cluster.build_arguments(1, b"");
+    let has_pair = |zone: &String| holders.iter().filter(|id| get_zone(**id) == *zone).count() == 2;
+    let zone = holders.map(get_zone).into_iter().find(has_pair).unwrap();
+    let (near_ids, distant_ids): (Vec<_>, Vec<_>) =
+        (1..=NODE_COUNT).map(NodeId).partition(|node_id| get_zone(*node_id) == zone);
+    let link = Link { delay: Duration::from_millis(20), ..Link::LOCAL };
+    distant_ids.iter().for_each(|node_id| cluster.network.set_link(get_address(*node_id), link));
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    // The nodes answer probes, but reach no other holder.
+    cluster.set_script(|index, _, response| match index {
+        0 => Reply::Refuse(RequestError::new(ErrorCode::Unavailable, "scripted")),
+        _ => Reply::Answer(response),
+    });
+    client.sign(arguments.clone()).await.unwrap();
+    let is_near = cluster.get_log().into_iter().map(|(node_id, _)| near_ids.contains(&node_id));
+    assert_eq!(Vec::from_iter(is_near), [true, false]);
+
+    cluster.shared.set_paused(near_ids);
+    client.sign(arguments).await.unwrap();
+    for seed_byte in 2..20 {
+        let started_at = Instant::now();
+        client.sign(cluster.build_arguments(seed_byte, b"").0).await.unwrap();
+        assert!(started_at.elapsed() < Duration::from_millis(50), "{:?}", started_at.elapsed());
+    }
 }

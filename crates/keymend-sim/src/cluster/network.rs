@@ -15,6 +15,8 @@ use super::{Cluster, Observation};
 
 /// After this long, a dial that gets no answer fails.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+/// Linux's first retransmission timeout exceeds the round trip by this. Each further one is twice as long.
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Sees the sender, the recipient and every frame when it is sent, and may edit the frame.
 pub type FrameHook = Box<dyn FnMut(NodeId, NodeId, &mut Frame) -> Verdict>;
@@ -72,6 +74,8 @@ pub(super) struct Network {
     spare_buffers: Vec<Vec<u8>>,
     /// When the last frame that the hook has delayed arrives.
     last_delayed_arrival: Duration,
+    /// See [`Cluster::retransmit_blocked_frames`].
+    partition_end: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +88,8 @@ struct LinkEnd {
     secret: [u8; 32],
     /// The state tag of the latest frame that this end sent.
     state_tag: u64,
+    /// Until then, TCP's backoff holds back what this end sends.
+    resumes_at: Duration,
 }
 
 impl Network {
@@ -120,6 +126,12 @@ impl Cluster {
     /// Returns the number of frames that [`Self::release_held_frames`] would send.
     pub fn count_held_frames(&self) -> usize {
         self.network.held_frames.len()
+    }
+
+    /// Declares that the partitions will be healed after `duration`. Until then they lose no frame:
+    /// as in TCP, a link resumes with its first retransmission after that time.
+    pub fn retransmit_blocked_frames(&mut self, duration: Duration) {
+        self.network.partition_end = self.get_time() + duration;
     }
 
     /// Sets the random faults of every frame.
@@ -241,6 +253,7 @@ impl Cluster {
                 drops_frames,
                 secret,
                 state_tag: 0,
+                resumes_at: Duration::ZERO,
             };
             self.network.ends.push(end);
             self.queue.push(Duration::ZERO, process_id, Event::LinkOpened(link_id));
@@ -342,11 +355,21 @@ impl Cluster {
 
     /// Queues an event for the end opposite `link_id`, unless a partition is in the way.
     fn transmit(&mut self, link_id: LinkId, delay: Duration, event: impl FnOnce(LinkId) -> Event) {
-        let (near, far) = self.network.get_ends(link_id);
-        if !self.network.blocked.contains(&(near.machine_id, far.machine_id)) {
-            let delay = delay + self.get_link_delay(near.node_id, far.node_id);
-            self.queue.push(delay, far.process_id, event(LinkId(link_id.0 ^ 1)));
+        let ((&near, &far), now) = (self.network.get_ends(link_id), self.get_time());
+        let link_delay = self.get_link_delay(near.node_id, far.node_id);
+        let mut sent_at = now.max(near.resumes_at);
+        if self.network.blocked.contains(&(near.machine_id, far.machine_id)) {
+            if now >= self.network.partition_end {
+                return;
+            }
+            let mut timeout = MIN_RETRANSMISSION_TIMEOUT + 2 * link_delay;
+            while sent_at < self.network.partition_end {
+                (sent_at, timeout) = (sent_at + timeout, 2 * timeout);
+            }
+            self.network.ends[link_id.0 as usize].resumes_at = sent_at;
         }
+        let delay = delay + link_delay + (sent_at - now);
+        self.queue.push(delay, far.process_id, event(LinkId(link_id.0 ^ 1)));
     }
 
     pub(super) fn deliver_frame(&mut self, process_id: ProcessId, link_id: LinkId, bytes: Vec<u8>) {

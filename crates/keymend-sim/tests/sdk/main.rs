@@ -5,6 +5,7 @@
 mod batches;
 mod gray_failures;
 mod known_issues;
+mod many_clients;
 mod server;
 mod simulation;
 

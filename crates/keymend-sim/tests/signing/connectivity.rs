@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use keymend_crypto::Scheme;
-use keymend_protocol::EcdsaMode;
 use keymend_protocol::api::{AttemptHint, ErrorCode};
 use keymend_protocol::sign::SignMessage;
+use keymend_protocol::{EcdsaMode, NodeId};
 use keymend_sim::ClusterOptions;
 
 use crate::fixture::{DEADLINE, Fixture};
@@ -97,4 +97,34 @@ fn isolated_coordinator_leaves_time_for_another() {
             }
         }
     }
+}
+
+/// P4: any other coordinator would need the stalled holder too. A node of its zone still answers.
+#[test]
+fn stall_of_a_third_holder_is_no_isolation() {
+    let mut fixture = Fixture::new(Scheme::Ed25519);
+    let [stalled, first, second] = [2, 3, 4].map(NodeId);
+    fixture.coordinator = NodeId(1);
+    [first, second].into_iter().for_each(|node_id| fixture.cluster.pause_node(node_id));
+    fixture.cluster.pause_node(stalled);
+    let (request, hint) = (fixture.create_request(), AttemptHint::default());
+    let handle =
+        fixture.start_hinted_request(request, AttemptHint { remaining_ms: Some(9000), ..hint });
+    fixture.cluster.run_for(Duration::from_millis(250));
+    fixture.cluster.resume_node(stalled);
+    assert!(fixture.wait_for_signature(handle) <= DEADLINE);
+}
+
+/// S5: the coordinator's own links work, so only the refusal of a holder saves it the wait for a hedge.
+#[test]
+fn five_holders_fall_back_at_once_while_a_link_between_two_is_stalled() {
+    let mut fixture = Fixture::with_options(Scheme::EcdsaSecp256k1, Default::default());
+    let Fixture { cluster, key, peers: [first, second, ..], .. } = &mut fixture;
+    cluster.run_for(Duration::from_secs(3));
+    cluster.block_direction(*first, *second);
+    let handle = cluster.send_sign_request(*second, key);
+    cluster.wait_for_reply(handle).result.unwrap();
+    cluster.run_for(Duration::from_millis(200));
+    let latency = fixture.sign_payload();
+    assert!(latency <= Duration::from_millis(15), "{latency:?}");
 }

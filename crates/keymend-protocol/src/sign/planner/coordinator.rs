@@ -117,14 +117,13 @@ impl SigningCoordination {
     /// P4: returns whether this node seems cut from most holders, and the caller still has time for another.
     fn is_isolated(&self, context: &Context) -> bool {
         let (call, target) = (&self.requester.call, context.limits.latency_target);
-        let is_silent = |holder: &&NodeId| {
-            let health = context.peer_health.get(holder).filter(|_| context.has_link(**holder));
-            health.is_some_and(|health| health.get_silence(context.get_now()) >= target / 2)
-        };
+        let silent = (self.slot.group_id.holders.iter())
+            .filter(|holder| context.has_link(**holder) && context.is_silent(**holder));
         call.hint.remaining_ms.is_some()
             && !call.is_batch(&self.request)
             && call.get_age(context.get_now()) < target
-            && self.slot.group_id.holders.iter().filter(is_silent).count() >= THRESHOLD
+            && silent.clone().count() >= THRESHOLD
+            && silent.filter(|holder| is_zone_silent(context, **holder)).count() >= THRESHOLD
     }
 
     /// P4: returns whether the key has lacked a quorum for a third of a short timeout of the caller.
@@ -135,6 +134,18 @@ impl SigningCoordination {
             ((call.get_deadline() - call.received_at) / 3).max(context.limits.latency_target);
         timeout < SIGNING_TIMEOUT && !has_quorum(context, &self.slot.group_id.holders, timeout)
     }
+}
+
+/// Returns whether the zone of `node_id` has owed an answer for half of the latency target, and none of
+/// its nodes has sent anything since. Unlike one holder's silence, that is no stall of a process.
+fn is_zone_silent(context: &Context, node_id: NodeId) -> bool {
+    let (now, duration) = (context.get_now(), context.limits.latency_target / 2);
+    let get_zone = |node_id| context.cluster.get_nodes().get(&node_id).map(|node| &node.zone);
+    let mut peers = context.peer_health.iter().filter(|(peer, _)| {
+        **peer != context.id && context.has_link(**peer) && get_zone(**peer) == get_zone(node_id)
+    });
+    peers.clone().any(|(_, health)| health.get_silence(now) >= duration)
+        && !peers.any(|(_, health)| health.has_message_within(now, duration))
 }
 
 /// S6: returns the delay of a session that busy cores explain, and that no choice of signers avoids.

@@ -188,7 +188,8 @@ impl Planner {
         if !is_cell_peer && !self.schemes.has_met_peer(peer_id) {
             return;
         }
-        context.get_health(peer_id).reset_measurements();
+        let now = context.get_now();
+        context.get_health(peer_id).reset_measurements(now);
         if self.schemes.handle_peer_connected(context, peer_id, boot_id) {
             context.get_health(peer_id).is_recovered = false;
         }

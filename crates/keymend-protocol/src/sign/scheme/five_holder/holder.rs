@@ -125,6 +125,15 @@ impl Schemes {
         let (version, check) = context
             .admit_proposal(coordinator, proposal, Method::EcdsaFive)
             .map_err(Denial::Refused)?;
+        // S5: after a partition, each link resumes by its own timer, and the coordinator sees only its own.
+        let is_stalled = |peer: &NodeId| {
+            *peer != coordinator
+                && context.peer_health.get(peer).is_some_and(|health| health.has_outage(now))
+        };
+        if let Some(peer) = list_peers(&version).into_iter().find(is_stalled) {
+            context.probe_peer(peer);
+            return Err(Denial::Refused(Refusal::NotLinked));
+        }
         let handle = SessionHandle { id, serial: self.allocate_serial() };
         let state = &mut self.five_holder;
         let run_round1 =
