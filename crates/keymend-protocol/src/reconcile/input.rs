@@ -75,7 +75,7 @@ impl Reconciler {
             RecoveryResult::ComparedPage(peer, page, comparison) => {
                 self.accept_page(context, peer, page, comparison)
             }
-            RecoveryResult::AnsweredRange(answer) => answer.send_response(context),
+            RecoveryResult::AnsweredRange(answer) => self.finish_range_answer(context, answer),
             RecoveryResult::CheckedRange(range_id, checked) => {
                 self.store_range(context, range_id, checked)
             }

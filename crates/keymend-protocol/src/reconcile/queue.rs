@@ -15,6 +15,8 @@ use crate::{Context, Instant, KeyId, Limits, NodeId};
 
 /// The time between two slices that start tasks.
 const SLICE_INTERVAL: Duration = Duration::from_millis(1);
+/// The same while a pass only waits for answers or for its timeouts.
+const PASS_SLICE_INTERVAL: Duration = Duration::from_millis(5);
 /// R9: the same while a pass only waits for helpers and expects no key, as on all nodes of a new cell.
 const IDLE_SLICE_INTERVAL: Duration = Duration::from_millis(50);
 /// The same while only rechecks are queued. Their rate permits a burst of this length.
@@ -320,7 +322,7 @@ impl Reconciler {
             self.schedule_task_slice(context);
         } else if self.range_pass.as_ref().is_some_and(|pass| pass.has_started()) {
             let is_idle = self.estimate_key_count(context) == Some(0);
-            let delay = if is_idle { IDLE_SLICE_INTERVAL } else { SLICE_INTERVAL };
+            let delay = if is_idle { IDLE_SLICE_INTERVAL } else { PASS_SLICE_INTERVAL };
             self.schedule_slice_within(context, delay);
         }
         if self.queue.has_rechecks() {

@@ -100,6 +100,12 @@ impl KeyRange {
         extend_prefix(self.first, 0)..=extend_prefix(self.last, u8::MAX)
     }
 
+    /// Returns how many of `total_count` evenly spread key IDs lie between the ends.
+    fn estimate_key_count(&self, total_count: usize) -> usize {
+        let width = (u64::from(self.last) + 1).saturating_sub(self.first.into());
+        ((total_count as u128 * u128::from(width)) >> u32::BITS) as usize
+    }
+
     fn matches_holders(&self, holders: &Holders) -> bool {
         let count_holders =
             |node_ids: &[NodeId]| holders.iter().filter(|holder| node_ids.contains(holder)).count();
@@ -161,11 +167,18 @@ pub(crate) struct AnsweredRange {
     received_at: Instant,
     key_ids: Vec<KeyId>,
     body: RangeBody,
+    /// What the job has cost beyond the estimate.
+    unpaid_cost: usize,
+}
+
+/// Returns the cost of a helper's job, in requests for one key.
+fn compute_cost(scanned_count: usize, item_count: usize) -> usize {
+    (scanned_count + item_count * SCANNED_KEYS_PER_CONTRIBUTION) / SCANNED_KEYS_PER_REQUEST
 }
 
 impl AnsweredRange {
-    pub(crate) fn send_response(self, context: &mut Context) {
-        let Self { recipient, range_id, received_at, key_ids, body } = self;
+    fn send_response(self, context: &mut Context) {
+        let Self { recipient, range_id, received_at, key_ids, body, .. } = self;
         // R3: the requester can have been replaced while the job ran.
         if Recipient::find_current(context, recipient.node_id) != Some(recipient) {
             return;
@@ -180,7 +193,7 @@ impl AnsweredRange {
 }
 
 impl Reconciler {
-    /// Starts the job that answers `request`, and returns its cost in requests for one key.
+    /// Starts the job that answers `request`, and returns its expected cost in requests for one key.
     pub(super) fn start_range_answer(
         &self,
         context: &mut Context,
@@ -192,18 +205,24 @@ impl Reconciler {
         let entries = context.keys.get_entries().take_snapshot(request.keys.get_key_ids());
         // S6: the requester only estimates the size of a range, and can lie about it.
         let max_item_count = 2 * context.limits.range_keys;
-        let scanned_count = entries
-            .list_slots(request.keys.get_key_ids())
-            .count()
-            .min(4 * context.limits.inventory_scanned_keys);
+        let max_scanned_count = 4 * context.limits.inventory_scanned_keys;
+        // R9: a count would visit every leaf on the event loop. The job reports any further keys.
+        let scanned_count =
+            request.keys.estimate_key_count(context.keys.count_held()).min(max_scanned_count);
         let common_count = self.count_common_keys(requester).unwrap_or(u32::MAX) as usize;
         let expected_count = scanned_count * common_count / context.keys.count_held().max(1);
+        let cost =
+            compute_cost(scanned_count, expected_count.min(scanned_count).min(max_item_count));
         let find_seed =
             |helper: &NodeId| Some((*helper, context.links.get_mask_seed(*helper)?.clone()));
-        let seeds = context.links.get_cell_peers().iter().filter_map(find_seed).collect();
+        let peers = context.links.get_cell_peers().iter();
+        let seeds =
+            peers.filter(|peer| request.helpers.contains(peer)).filter_map(find_seed).collect();
         let helper = RangeHelper { own_id: context.id, recipient, request, seeds };
         context.start_peer_job(requester, move || {
-            let slots = entries.list_slots(helper.request.keys.get_key_ids()).take(scanned_count);
+            let mut actual_count = 0_usize;
+            let slots = entries.list_slots(helper.request.keys.get_key_ids());
+            let slots = slots.take(max_scanned_count).inspect(|_| actual_count += 1);
             let selected = slots.filter_map(|slot| Some((slot, helper.select_helpers(slot)?)));
             let items = helper.create_items(&selected.take(max_item_count).collect::<Vec<_>>());
             RecoveryResult::AnsweredRange(AnsweredRange {
@@ -212,9 +231,15 @@ impl Reconciler {
                 received_at,
                 key_ids: items.iter().map(|(target, _)| target.key_id).collect(),
                 body: RangeBody::from_items(&items),
+                unpaid_cost: compute_cost(actual_count, items.len()).saturating_sub(cost),
             })
         });
-        let item_count = expected_count.min(scanned_count).min(max_item_count);
-        (scanned_count + item_count * SCANNED_KEYS_PER_CONTRIBUTION) / SCANNED_KEYS_PER_REQUEST
+        cost
+    }
+
+    pub(crate) fn finish_range_answer(&mut self, context: &mut Context, answer: AnsweredRange) {
+        let rate = context.limits.contributions_per_second;
+        self.repairs.helper_budget.consume_units(answer.unpaid_cost, rate);
+        answer.send_response(context);
     }
 }

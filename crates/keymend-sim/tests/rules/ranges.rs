@@ -169,6 +169,74 @@ fn silent_helper_gets_no_further_request_and_its_keys_go_to_other_helpers() {
     }
 }
 
+/// Starts 12 nodes with 360 keys, and destroys the other 3 nodes of the zone of [`REQUESTER`].
+fn start_without_zone(range_keys: usize) -> Rebuild {
+    let limits = Limits { range_keys, ..Limits::default() };
+    let options =
+        ClusterOptions { node_count: 12, worker_count: 64, limits, ..ClusterOptions::default() };
+    let mut rebuild = Rebuild::from_options(options, 360);
+    [4, 7, 10].into_iter().for_each(|node_id| rebuild.cluster.destroy_node(NodeId(node_id)));
+    rebuild
+}
+
+/// R11: most keys need each of their 3 other holders, so a retry would only return to that helper.
+#[test]
+fn lagging_helper_without_a_substitute_answers_for_each_key_once() {
+    let mut rebuild = start_without_zone(16);
+    rebuild.cluster.set_job_time(HELPER, SECOND * 3 / 10);
+    let responses = record_range_responses(&mut rebuild.cluster);
+    rebuild.cluster.replace_node(REQUESTER);
+    let is_urgent = |key_id: &&KeyId| {
+        let holders = rebuild.cluster.get_holders(**key_id);
+        [4, 7, 10].into_iter().any(|node_id| holders.contains(&NodeId(node_id)))
+    };
+    let key_ids = rebuild.list_key_ids();
+    let urgent_count = key_ids.iter().filter(is_urgent).count();
+    rebuild.cluster.run_for(2 * SECOND);
+    assert_eq!(list_all_shares(&rebuild.cluster), rebuild.shares);
+    let contribution_count: usize = responses.borrow().iter().map(|(_, count)| count).sum();
+    let max_count = 3 * urgent_count + 6 * (key_ids.len() - urgent_count);
+    assert!(contribution_count <= max_count, "{contribution_count} against {max_count}");
+}
+
+/// R11: the requester asks for all ranges before the first has shown its density.
+#[test]
+fn keys_of_a_dismissed_helper_need_fewer_ranges_than_all_keys() {
+    let limits = Limits { range_keys: 8, ..Limits::default() };
+    let options = ClusterOptions { node_count: 24, limits, ..ClusterOptions::default() };
+    let mut rebuild = Rebuild::from_options(options, 600);
+    rebuild.cluster.set_job_time(HELPER, 10 * SECOND);
+    let are_retries =
+        record_messages(&mut rebuild.cluster, |_, recipient, message| match message {
+            Message::Repair(RepairMessage::RangeRequest(request)) if recipient == NodeId(3) => {
+                Some(request.keys.any_of == [HELPER])
+            }
+            _ => None,
+        });
+    rebuild.assert_recovery(SECOND);
+    let (retries, others): (Vec<bool>, Vec<_>) =
+        are_retries.take().into_iter().partition(|is_retry| *is_retry);
+    assert!(
+        (1..=others.len() / 3).contains(&retries.len()),
+        "{} of {}",
+        retries.len(),
+        others.len()
+    );
+}
+
+/// R6: no key has two other holders in the zone, so no report waits for their inventories.
+#[test]
+fn reports_wait_for_no_inventory_of_the_returning_zone() {
+    let mut rebuild = start_without_zone(512);
+    let zone = [4, 7, 10].map(NodeId);
+    rebuild.cluster.set_frame_hook(move |sender, _, frame| match frame.message {
+        Message::Reconcile(ReconcileMessage::Page(_)) if zone.contains(&sender) => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    zone.into_iter().for_each(|node_id| rebuild.cluster.replace_node(node_id));
+    rebuild.assert_recovery(SECOND / 5);
+}
+
 /// R7: the refresh's write includes the repaired share, and is in flight when the range's write has
 /// failed and the inventories arrive.
 #[test]

@@ -1,6 +1,6 @@
 //! The peers that can help a pass, and what they say about the number of keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
@@ -29,6 +29,12 @@ struct HelperState {
 /// Returns whether `helper_count` helpers can repair a useful part of the keys.
 pub(super) fn are_enough(context: &Context, helper_count: usize) -> bool {
     helper_count >= THRESHOLD && 2 * helper_count > context.links.get_cell_peers().len()
+}
+
+/// Returns whether a key of this node can have fewer than 3 other holders outside `peers`.
+pub(super) fn can_leave_key_without_quorum(context: &Context, peers: &BTreeSet<NodeId>) -> bool {
+    (context.cluster.get_active_layouts())
+        .any(|placement| placement.count_joint_holders(context.id, peers) >= THRESHOLD)
 }
 
 impl Helpers {
@@ -81,9 +87,15 @@ impl Helpers {
         context.links.get_cell_peers().iter().all(|peer| self.find_answer(*peer).is_some())
     }
 
+    /// Returns whether helpers are about to join. The blank nodes of a returning
+    /// zone start at different times, and no key waits for them.
     pub(super) fn are_joining(&self, context: &Context) -> bool {
+        let is_zone_returning = self.peers.keys().any(|peer| self.has_declined(*peer));
+        let peers = context.links.get_cell_peers().iter().copied();
+        let unable = peers.filter(|peer| self.find_answer(*peer).flatten().is_none());
         self.joined_at.is_some_and(|time| context.get_now() - time < JOIN_INTERVAL)
             && !self.have_all_answered(context)
+            && (!is_zone_returning || can_leave_key_without_quorum(context, &unable.collect()))
     }
 
     /// Estimates the number of this node's keys. A minority of false counts changes it little.

@@ -64,6 +64,20 @@ fn get_selection(keys: &KeyRange) -> KeyRange {
     KeyRange { first: 0, last: 0, ..keys.clone() }
 }
 
+/// Returns about the part of this node's keys whose holders match `keys`, or more than that.
+///
+/// A large window requests a whole span before its first range has shown the density.
+fn estimate_fraction(keys: &KeyRange, peer_count: usize) -> f64 {
+    let (peer_count, other_count) = (peer_count as f64, HOLDER_COUNT as i32 - 1);
+    // Whichever node of a set is left out, one of the others holds each key.
+    let set_sizes = keys.two_of_each.iter().map(|set| set.len() - 1);
+    let min_size = set_sizes.chain(Some(keys.any_of.len()).filter(|size| *size > 0)).min();
+    let included = min_size.map_or(1.0, |size| size as f64 * f64::from(other_count) / peer_count);
+    // Zones make the holders of a key depend on each other, hence the factor and the minimum.
+    let remaining = 2.0 * (1.0 - keys.none_of.len() as f64 / peer_count).powi(other_count);
+    included.min(remaining.max(1.0 / peer_count)).min(1.0)
+}
+
 fn get_width(keys: &KeyRange) -> f64 {
     f64::from(keys.last - keys.first) + 1.0
 }
@@ -114,6 +128,11 @@ impl Plan {
             || self.list_prioritized_holders(span).next().is_some()
     }
 
+    /// Returns whether no helper has a substitute for the keys of `range`.
+    pub(super) fn needs_all_helpers(&self, range: &RangeAttempt) -> bool {
+        self.is_urgent(range) || !(self.has_full_sets || self.absent.is_empty())
+    }
+
     pub(super) fn has_urgent_span(&self) -> bool {
         self.spans.iter().any(|span| self.is_urgent(span))
     }
@@ -151,13 +170,11 @@ impl Plan {
     ) -> Option<(RangeAttempt, usize)> {
         let index = self.find_next_index()?;
         let mut range = self.spans[index].clone();
+        // The keys of prioritized holders come first, and show their density while the window grows.
+        let fraction = estimate_fraction(&range.keys, peer_count);
         let prioritized: Vec<_> = self.list_prioritized_holders(&range).collect();
         range.keys.any_of.extend(&prioritized);
         let spacing = PREFIX_COUNT / total_count.max(1) as f64;
-        // Whichever node of a set is left out, one of the others holds each key.
-        let get_fraction =
-            |set: &Vec<_>| ((set.len() - 1) * (HOLDER_COUNT - 1)) as f64 / peer_count as f64;
-        let fraction = range.keys.two_of_each.iter().map(get_fraction).fold(1.0, f64::min);
         let found = self.densities.get(&get_selection(&range.keys)).copied().unwrap_or_default();
         let range_spacing = (found.width + PRIOR_KEY_COUNT * spacing / fraction)
             / (found.key_count + PRIOR_KEY_COUNT);

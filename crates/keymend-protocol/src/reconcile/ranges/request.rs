@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use super::helpers::are_enough;
 use super::{OpenRange, RangePass};
-use crate::reconcile::Reconciler;
 use crate::reconcile::traffic::MIN_WINDOW_KEYS;
+use crate::reconcile::{ANSWER_TIMEOUT, Reconciler};
 use crate::repair::{
     MAX_REPAIR_TIMEOUT, MIN_REPAIR_TIMEOUT, RangeRequest, RangeResponse, RepairMessage,
 };
@@ -145,12 +145,19 @@ impl Reconciler {
         let cell_peers = context.links.get_cell_peers().iter();
         let linked: Vec<_> =
             cell_peers.filter(|peer| context.links.get_boot_id(**peer).is_some()).collect();
+        // R11: the keys of a dismissed helper would return to it, behind its discarded answers.
+        let has_no_substitute = |range: &OpenRange| {
+            !range.awaited.is_empty() && pass.plan.needs_all_helpers(&range.attempt)
+        };
+        let max_lag = match pass.open.values().any(has_no_substitute) {
+            true => ANSWER_TIMEOUT,
+            false => MIN_REPAIR_TIMEOUT,
+        };
         for range in pass.open.values() {
             // Without a majority, this node's own link is the likeliest cause.
             let stalled_at = pass.progressed_at.max(range.stamp.sent_at) + MAX_REPAIR_TIMEOUT;
-            let late_at = range
-                .answered_at
-                .map_or(stalled_at, |time| time + MIN_REPAIR_TIMEOUT.max(majority_delay));
+            let late_at =
+                range.answered_at.map_or(stalled_at, |time| time + max_lag.max(majority_delay));
             let is_overdue = |helper: &&NodeId| {
                 let is_needed = range.attempt.get_needed_helpers().contains(helper);
                 let deadline = if is_needed { stalled_at } else { late_at };

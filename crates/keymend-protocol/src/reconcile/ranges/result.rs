@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::RangePass;
+use super::helpers::can_leave_key_without_quorum;
 use crate::keyring::WriteOwner;
 use crate::reconcile::{Reconciler, RecoveryResult, RecoveryWrite};
 use crate::repair::{CheckedRange, RangeChecker};
@@ -99,8 +100,8 @@ impl Reconciler {
         self.advance_range_pass(context);
     }
 
-    /// R6: reports the stored keys that the pulls have confirmed. Between ticks, a range waits for all
-    /// responsive peers but one. A tick opens a task for each key for which no page is expected.
+    /// R6: reports the stored keys that the pulls have confirmed. Between ticks, a range waits for the
+    /// responsive peers that any key can need. A tick opens a task for each key for which no page is expected.
     pub(in crate::reconcile) fn report_ranges(&mut self, context: &mut Context, is_tick: bool) {
         let review = &mut self.range_review;
         review.range_count = self.unreported_ranges.len();
@@ -146,9 +147,8 @@ impl Reconciler {
         };
         let Some(last) = key_ids.last().copied().filter(is_pulled) else { return 0 };
         let unsynchronized = self.list_unsynchronized_holders(context, &last);
-        if !is_tick
-            && unsynchronized.iter().filter(|peer| context.is_responsive(**peer)).count() > 1
-        {
+        let responsive = unsynchronized.iter().copied().filter(|peer| context.is_responsive(*peer));
+        if !is_tick && can_leave_key_without_quorum(context, &responsive.collect()) {
             return 1;
         }
         // R11: if no page at all has arrived, the queries of tasks would only follow the pages.
