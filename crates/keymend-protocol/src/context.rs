@@ -55,6 +55,8 @@ pub(crate) struct Context {
     pub(crate) is_rebuilding: bool,
     /// R11: whether repairs need the whole link, as of the last tick or new scheme.
     pub(crate) is_rebuild_link_bound: bool,
+    /// Until then, the last paced job of an ECDSA setup suggests that further ones follow.
+    pub(crate) setups_active_until: Instant,
     pub(crate) exhausted_audit_accounts: std::collections::BTreeSet<crate::AuditAccount>,
     pub(crate) alarm_count: u64,
     pub(crate) last_alarm_at: Option<Instant>,
@@ -111,6 +113,7 @@ impl Context {
             is_audit_available: true,
             is_rebuilding: false,
             is_rebuild_link_bound: false,
+            setups_active_until: Instant::default(),
             exhausted_audit_accounts: Default::default(),
             alarm_count: 0,
             last_alarm_at: None,

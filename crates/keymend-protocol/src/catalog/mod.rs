@@ -558,7 +558,7 @@ impl Catalog {
             context.catalog.awaited_since.get_or_insert(now);
         }
         // R9: a rebuild keeps the whole link and disk.
-        if reconciler.is_rebuilding() && !context.links.get_cell_peers().is_empty() {
+        if reconciler.is_rebuilding(context) && !context.links.get_cell_peers().is_empty() {
             let is_awaited = reconciler.is_awaiting_catalog(context);
             let delay = if is_awaited { URGENT_STEP_DELAY } else { RETRY_DELAY };
             return self.schedule_advance(context, delay);

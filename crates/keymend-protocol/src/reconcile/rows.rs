@@ -1,6 +1,7 @@
 //! K4: a row of the catalog whose version this node lacks opens a task, which no empty answer closes.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Reconciler;
 use super::queue::{Lane, Source};
@@ -14,6 +15,8 @@ use crate::{Alarm, Context, KeyId, NodeId};
 
 /// A missing version that is dated further ahead comes from wrong clocks, or from 3 corrupt nodes.
 const MAX_VERSION_LEAD_MS: u64 = 86_400_000;
+/// P6: the ECDSA setups delay the catalog for at most this long after a repair.
+const MAX_SETUP_PRIORITY: Duration = Duration::from_secs(3);
 
 /// Returns whether this node should hold the version of `row`, or holds one that it has replaced.
 fn is_row_relevant(context: &Context, row: &Row, entry: &KeyEntry) -> bool {
@@ -156,9 +159,14 @@ impl Reconciler {
         }
     }
 
-    /// Returns whether this node is repairing keys that the catalog would only report again.
-    pub(crate) fn is_rebuilding(&self) -> bool {
-        self.range_pass.is_some() || self.has_pending_keys()
+    /// Returns whether this node is repairing keys that the catalog would only report again, or has
+    /// just done so and builds its ECDSA setups. Its readiness waits for those, and not for the catalog.
+    pub(crate) fn is_rebuilding(&self, context: &Context) -> bool {
+        let now = context.get_now();
+        let is_recent = self.last_repair_at.is_some_and(|time| now - time < MAX_SETUP_PRIORITY);
+        self.range_pass.is_some()
+            || self.has_pending_keys()
+            || (is_recent && now < context.setups_active_until)
     }
 
     /// R8: a node that has repaired a share knows that its store was outdated, and does not wait.

@@ -19,6 +19,8 @@ const PAUSE_FACTOR: u32 = 4;
 /// The pause after a setup's job grows from zero to that between these waits of the event loop for a
 /// core. At the first, five holders sign in about 20 ms, and at the second in about 90 ms.
 const SETUP_CORE_WAITS: Range<Duration> = Duration::from_micros(200)..Duration::from_micros(800);
+/// Exceeds a setup's job, its pause and the wait for the next step.
+const SETUP_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Limits the effect of a process that was paused during a job.
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// R9: pools consume their surplus while a new process of the cell recovers, but for at most this
@@ -109,6 +111,9 @@ impl Schemes {
         cost: Duration,
         work: impl FnOnce() -> SchemeResult + Send + 'static,
     ) {
+        if matches!(kind, PairJobKind::Setup) {
+            context.setups_active_until = context.get_now() + SETUP_IDLE_TIMEOUT;
+        }
         self.pacer.slots[kind as usize] =
             Slot { occupant: Some(peer_id), started_at: context.get_now() };
         context
