@@ -86,9 +86,9 @@ const SETTLEMENT_TARGET: Duration = Duration::from_millis(1200);
 
 /// The batching interval per cell peer, so that a node sends at most 1,250 small packets per second.
 const BATCHING_INTERVAL_PER_PEER: Duration = Duration::from_micros(800);
-/// The coordinated dealings from which the whole interval applies. A lower count would sustain itself
-/// at ordinary rates, because each dealing stays open for about 10 intervals.
-const BATCHED_DEALING_COUNT: usize = 48;
+/// The coordinated dealings, besides the first, from which the whole interval applies. A lower count
+/// would sustain itself at ordinary rates, because each dealing stays open for about 10 intervals.
+const BATCHED_DEALING_COUNT: usize = 24;
 
 pub(crate) struct Dealings {
     coordinated: BTreeMap<DealingId, coordinator::DealingCoordination>,
@@ -257,7 +257,8 @@ impl Lifecycle {
             + self.dealings.waiting.len()
             + self.settlements.count_sessions();
         let max_interval = BATCHING_INTERVAL_PER_PEER * context.links.get_cell_peers().len() as u32;
-        max_interval * open_count.min(BATCHED_DEALING_COUNT) as u32 / BATCHED_DEALING_COUNT as u32
+        let further_count = open_count.saturating_sub(1).min(BATCHED_DEALING_COUNT);
+        max_interval * further_count as u32 / BATCHED_DEALING_COUNT as u32
     }
 
     /// P6: ends the sessions that cannot finish.
