@@ -23,6 +23,8 @@ use crate::{Context, Instant, KeyId, Namespace, NodeId};
 
 /// The keys per tick that are asked whether they have moved away.
 const MOVE_CHECKS_PER_TICK: usize = 8;
+/// Fewer suspended keys can have adjacent IDs by chance.
+const MIN_DENSITY_SAMPLE_COUNT: usize = 8;
 
 /// What remains of a task whose rounds have shown one version, which has settled.
 #[derive(Clone, Copy)]
@@ -367,13 +369,24 @@ impl Reconciler {
         })
     }
 
-    /// Estimates the suspended keys without an entry, from those with the lowest IDs. A range stores no other.
+    /// Estimates the missing keys without an entry, from the suspended ones with the lowest IDs. A range
+    /// stores no other.
+    ///
+    /// The pulls list the keys in ascending order, and need minutes for a million blocked ones. So the
+    /// sample's density also stands for the higher key IDs, which they may not have reached.
     fn count_absent_keys(&self, context: &Context) -> usize {
-        let sample = self.suspensions.keys.keys().take(context.limits.range_keys);
-        let sample_count = sample.len();
+        let sample = Vec::from_iter(self.suspensions.keys.keys().take(context.limits.range_keys));
         let absent_count =
-            sample.filter(|key_id| context.keys.get_latest(key_id).is_none()).count();
-        self.suspensions.keys.len() * absent_count / sample_count.max(1)
+            sample.iter().filter(|key_id| context.keys.get_latest(key_id).is_none()).count();
+        let listed_count = self.suspensions.keys.len() * absent_count / sample.len().max(1);
+        if sample.len() < MIN_DENSITY_SAMPLE_COUNT {
+            return listed_count;
+        }
+        let [first, last] = [sample[0], sample[sample.len() - 1]].map(|key_id| {
+            u32::from_be_bytes(*key_id.0.first_chunk().expect("a key ID has 40 bytes"))
+        });
+        let factor = f64::from(u32::MAX - first) / f64::from((last - first).max(1));
+        listed_count.max((absent_count as f64 * factor).min(u32::MAX.into()) as usize)
     }
 
     /// Examines one slice of the suspended keys, and queues at most a window of them.

@@ -206,6 +206,36 @@ fn many_blocked_keys_are_repaired_in_ranges_when_a_holder_returns() {
     assert_eq!(single_requests.borrow().len(), 0);
 }
 
+/// In a large store, the pulls need minutes to list the blocked keys, and the zone returns meanwhile.
+#[test]
+fn unlisted_keys_are_repaired_in_ranges_when_a_holder_returns() {
+    let limits = Limits { range_keys: 16, inventory_page_keys: 4, ..Limits::default() };
+    let (mut cluster, key_ids) = start_with_keys(6, 1000, limits);
+    drop_messages(&mut cluster, |sender, _, message| match message {
+        Message::Reconcile(ReconcileMessage::Pull(request)) => {
+            sender == REQUESTER && request.start.0[0] >= 8
+        }
+        // A large store has pending keys all the time, for which the catalog's round waits.
+        Message::Catalog(_) => sender == REQUESTER,
+        _ => false,
+    });
+    cluster.replace_node(REQUESTER);
+    ZONE.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    cluster.run_for(20 * SECOND);
+    let blocked_count = get_recovery(&cluster, REQUESTER).blocked;
+    assert!((8..40).contains(&blocked_count), "blocked_count {blocked_count}");
+    ZONE.into_iter().for_each(|node_id| cluster.restart_node(node_id));
+    let single_requests = record_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Repair(RepairMessage::Request { .. })).then_some(())
+    });
+    cluster.run_for(20 * SECOND);
+    let recovery = get_recovery(&cluster, REQUESTER);
+    let held_count = select_keys(&cluster, &key_ids, &[REQUESTER]).len();
+    assert_eq!((recovery.is_complete, recovery.repaired), (true, held_count));
+    let request_count = single_requests.borrow().len();
+    assert!(request_count < 150, "{request_count} requests for single keys");
+}
+
 #[test]
 fn outdated_shares_wait_for_a_silent_holder_without_queries() {
     let (mut cluster, key_ids) = start_with_keys(6, 30, Limits::default());
