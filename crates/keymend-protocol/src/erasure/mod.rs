@@ -48,6 +48,8 @@ pub enum ErasureMessage {
 pub(crate) enum ErasureResult {
     /// The valid votes of a holder, which can be this node.
     Votes(NodeId, Vec<Vote>),
+    /// This node's votes for a holder whose request a certificate alone may not satisfy.
+    Answer(NodeId, Vec<Vote>),
     Certificates(Vec<Arc<ErasureCertificate>>),
     InvalidSignature(NodeId),
 }
@@ -179,7 +181,7 @@ impl Erasures {
         }
         context.request_erasure_answers(&peers);
         for destructions in destructions.chunks(MAX_MESSAGE_KEYS) {
-            verify::sign_votes(context, destructions.to_vec());
+            verify::sign_votes(context, destructions.to_vec(), None);
         }
         send_to_holders(context, requests, ErasureMessage::Request);
     }
@@ -236,6 +238,7 @@ impl Erasures {
                 ),
             }
         }
+        send_further_votes(context, sender, &certificates);
         if !certificates.is_empty() {
             context.send_message(sender, ErasureMessage::Certificates(certificates));
         }
@@ -252,6 +255,10 @@ impl Erasures {
     ) {
         let certificates = match result {
             ErasureResult::Votes(signer, votes) => self.count_votes(context, signer, votes),
+            ErasureResult::Answer(requester, mut votes) => {
+                votes.retain(|(destruction, _)| destruction.is_winner(&context.cluster));
+                return context.send_message(requester, ErasureMessage::Votes(votes));
+            }
             ErasureResult::Certificates(certificates) => certificates,
             ErasureResult::InvalidSignature(sender) => {
                 return context
@@ -261,8 +268,8 @@ impl Erasures {
         let mut key_ids = Vec::new();
         for certificate in certificates {
             let destruction @ Destruction { key_id, .. } = certificate.destruction;
-            if self.find_uncertified(context, &destruction).is_some() {
-                if signers::is_certificate_trusted(context, reconciler, &certificate) {
+            if let Some(open) = self.find_uncertified(context, &destruction) {
+                if signers::is_certificate_trusted(context, reconciler, &certificate, &open.votes) {
                     key_ids.push(key_id);
                     context.insert_erasure_certificate(certificate);
                 }
@@ -336,6 +343,35 @@ impl OpenErasure {
                 votes: votes.try_into().ok()?,
             }))
         })
+    }
+}
+
+/// Votes for each of `certificates` that has a signer outside a holder set of this node and `requester`.
+///
+/// Without its own count of the waiting period, `requester` needs the votes of 3 holders of its version.
+/// Each vote has the same conditions as one that precedes the certificate.
+fn send_further_votes(
+    context: &mut Context,
+    requester: NodeId,
+    certificates: &[Arc<ErasureCertificate>],
+) {
+    let (mut destructions, mut blockers) = (Vec::new(), BTreeSet::new());
+    for certificate in certificates {
+        let key_id = &certificate.destruction.key_id;
+        let has_other_signer = context.cluster.get_active_layouts().any(|placement| {
+            let holders = placement.select_holders(key_id.get_seed());
+            holders.contains(&context.id)
+                && holders.contains(&requester)
+                && certificate.votes.iter().any(|(signer, _)| !holders.contains(signer))
+        });
+        if has_other_signer && context.has_counted_waiting_period(key_id) {
+            blockers.extend(context.list_erasure_blockers(key_id));
+            destructions.extend(context.can_erase_key(key_id).then_some(certificate.destruction));
+        }
+    }
+    context.request_erasure_answers(&blockers);
+    if !destructions.is_empty() {
+        verify::sign_votes(context, destructions, Some(requester));
     }
 }
 

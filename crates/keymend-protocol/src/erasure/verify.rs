@@ -29,16 +29,26 @@ impl VoteCheck {
     }
 }
 
-pub(super) fn sign_votes(context: &mut Context, destructions: Vec<Destruction>) {
+/// Signs `destructions`, for all holders or in answer to `requester`.
+pub(super) fn sign_votes(
+    context: &mut Context,
+    destructions: Vec<Destruction>,
+    requester: Option<NodeId>,
+) {
     let Some(incarnation) = context.incarnation else { return };
     let (own_id, identity) = (context.id, context.identity.clone());
-    context.start_job(Priority::Background, move || {
+    let sign_all = move || {
         let sign_vote = |destruction: Destruction| {
             let signature = identity.sign_message(&destruction.get_signed_message());
             (destruction, Endorsement { incarnation, signature })
         };
-        ErasureResult::Votes(own_id, destructions.into_iter().map(sign_vote).collect())
-    });
+        destructions.into_iter().map(sign_vote).collect()
+    };
+    match requester {
+        Some(peer) => context.start_peer_job(peer, move || ErasureResult::Answer(peer, sign_all())),
+        None => context
+            .start_job(Priority::Background, move || ErasureResult::Votes(own_id, sign_all())),
+    }
 }
 
 pub(super) fn verify_votes(context: &mut Context, sender: NodeId, votes: Vec<Vote>) {

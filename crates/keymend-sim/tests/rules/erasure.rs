@@ -699,6 +699,36 @@ fn removed_holders_of_an_active_layout_delay_no_erasure() {
     assert_eq!(cluster.get_cluster_state().get_active_layouts().count(), 2);
 }
 
+/// A holder is replaced after the waiting period, and the destruction precedes the key's move.
+/// The certificate has a signer outside the replacement's version, which then needs further votes.
+#[test]
+fn erased_key_with_a_replaced_holder_permits_the_retirement() {
+    for is_replaced in [false, true] {
+        let (mut cluster, key, key_id, holders @ [replaced, ..]) = start_with_log();
+        cluster.wait_until_settled(&key);
+        let added = [(); 2].map(|()| cluster.add_node());
+        let schedule = cluster.propose_schedule(key_id, WAITING_PERIOD);
+        assert!(cluster.publish_proposal(&schedule));
+        cluster.run_for(WAITING_PERIOD + 20 * SECOND);
+        if is_replaced {
+            cluster.replace_node(replaced);
+            cluster.run_for(10 * SECOND);
+        }
+        assert_eq!(count_shares(&cluster, key_id), 5);
+        drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Deal(_)));
+        cluster.change_layout(&added, &holders[3..]);
+        cluster.run_for(10 * SECOND);
+        cluster.set_key_status(key_id, KeyStatus::Destroyed);
+        cluster.wait_until("the other holders have erased their shares", |cluster| {
+            holders[1..].iter().all(|holder| list_shares(cluster, *holder, key_id).is_empty())
+        });
+        drop_messages(&mut cluster, |_, _, _| false);
+        let is_retirable = cluster.run_until(WAITING_PERIOD / 2, can_retire);
+        assert!(is_retirable || is_replaced, "the control without a replacement cannot retire");
+        assert!(is_retirable, "an erased key blocks the retirement");
+    }
+}
+
 mod known_issues {
     use super::*;
 
@@ -739,36 +769,5 @@ mod known_issues {
             page.check_determined().is_ok(),
             "known issue: the certificate is of an older layout than the row"
         );
-    }
-
-    /// A holder is replaced after the waiting period, and the destruction precedes the key's move.
-    /// The certificate has a signer outside the replacement's version, so the replacement rejects it.
-    #[test]
-    #[should_panic(expected = "known issue: an erased key blocks the retirement")]
-    fn erased_key_with_a_replaced_holder_permits_the_retirement() {
-        for is_replaced in [false, true] {
-            let (mut cluster, key, key_id, holders @ [replaced, ..]) = start_with_log();
-            cluster.wait_until_settled(&key);
-            let added = [(); 2].map(|()| cluster.add_node());
-            let schedule = cluster.propose_schedule(key_id, WAITING_PERIOD);
-            assert!(cluster.publish_proposal(&schedule));
-            cluster.run_for(WAITING_PERIOD + 20 * SECOND);
-            if is_replaced {
-                cluster.replace_node(replaced);
-                cluster.run_for(10 * SECOND);
-            }
-            assert_eq!(count_shares(&cluster, key_id), 5);
-            drop_messages(&mut cluster, |_, _, message| matches!(message, Message::Deal(_)));
-            cluster.change_layout(&added, &holders[3..]);
-            cluster.run_for(10 * SECOND);
-            cluster.set_key_status(key_id, KeyStatus::Destroyed);
-            cluster.wait_until("the other holders have erased their shares", |cluster| {
-                holders[1..].iter().all(|holder| list_shares(cluster, *holder, key_id).is_empty())
-            });
-            drop_messages(&mut cluster, |_, _, _| false);
-            let is_retirable = cluster.run_until(WAITING_PERIOD / 2, can_retire);
-            assert!(is_retirable || is_replaced, "the control without a replacement cannot retire");
-            assert!(is_retirable, "known issue: an erased key blocks the retirement");
-        }
     }
 }
