@@ -71,4 +71,4 @@ The test has no locks, offline changes, layouts or rotations after the restore, 
 - A node takes a rotation only with its certificate, or through a retired operator's key. So the new operators' revocations wait while an earlier replacement is withheld. Delivering that replacement would fence a running node.
 - An older file delivers a grant whose revocation only a newer file has. The newer file ends it in either order.
 - A delivery of several pages that is cut between a destruction and its cancellation leaves the destruction.
-- A node that starts with a file takes all of it. That is the operators' way to overrule these checks.
+- A node that starts with a file takes all of it. That is the operators' way to overrule these checks. It only [counts a destruction's period again](bugs/start-with-an-older-file-erased-a-key.md).

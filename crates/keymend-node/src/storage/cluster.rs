@@ -165,6 +165,7 @@ impl ClusterStore {
         }
         state.add_omissions(&recent);
         let accepted = file.merge_into(&mut state)?;
+        state.restart_waiting_periods(&accepted);
         let mut file_changes =
             if base.is_empty() { state.list_portable_changes() } else { accepted };
         let needs_rewrite = has_appends || !is_base_verified || !file_changes.is_empty();
@@ -337,6 +338,36 @@ mod tests {
             let (_, state) = ClusterStore::load_state(&directory, file_state.clone()).unwrap();
             let has_counted = |unix_ms| state.has_counted_waiting_period(&key_id, unix_ms);
             assert_eq!([5099, 5100].map(has_counted), [false, true]);
+        }
+    }
+
+    /// P10: a newer cluster file can have the cancellation, which then has a whole period to arrive.
+    #[test]
+    fn destruction_of_the_cluster_file_restarts_the_waiting_period() {
+        use keymend_protocol::cluster::KeyStatus;
+        let (operator, key_id) = (SigningKey::from_seed(&[1; 32]), keymend_protocol::KeyId::MIN);
+        let apply_status = |state: &mut ClusterState, status| {
+            let change = state.propose_records(vec![state.propose_key_status(key_id, status)]);
+            let mut signed = state.create_proposal(&change, 1000);
+            signed.add_approval(&operator);
+            signed.add_submission(&operator, 0);
+            state.merge_changes(&[signed]).accepted
+        };
+        for is_stored in [false, true] {
+            let (_path, directory, mut file_state) = create_directory(&operator);
+            apply_status(&mut file_state, KeyStatus::PendingDestruction { not_before_ms: 1100 });
+            let (mut store, mut state) =
+                ClusterStore::load_state(&directory, file_state.clone()).unwrap();
+            let receipt = state.record_schedule_receipt(&key_id, 5000).unwrap();
+            store.queue_changes(&[receipt.encode_record()]);
+            let destruction = apply_status(&mut file_state, KeyStatus::Destroyed);
+            store.queue_changes(if is_stored { &destruction } else { &[] });
+            store.write_state(&directory).unwrap();
+            for _ in 0..2 {
+                let (_, state) = ClusterStore::load_state(&directory, file_state.clone()).unwrap();
+                assert!(state.is_key_destroyed(&key_id, 9000));
+                assert_eq!(state.has_counted_waiting_period(&key_id, 9000), is_stored);
+            }
         }
     }
 

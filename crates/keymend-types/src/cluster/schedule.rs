@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::shared_map::MutableMap;
-use super::{ChangeError, ClusterState, KeyStatus, SignedChange};
+use super::{ChangeError, ClusterState, KeyStatus, Record, SignedChange};
 use crate::encoding::decode_json_strictly;
 use crate::{ChangeDigest, KeyId};
 
@@ -69,6 +69,22 @@ impl ClusterState {
         }
         self.schedule_receipts.insert_value(change, unix_ms);
         Some(ScheduleReceipt { change, unix_ms })
+    }
+
+    /// P10: forgets the receipt of each schedule that a destruction among `changes` completes. They come
+    /// from the node's cluster file, which may precede a cancellation that only a newer file has.
+    pub fn restart_waiting_periods(&mut self, changes: &[SignedChange]) {
+        for change in changes.iter().flat_map(SignedChange::parse_body) {
+            for record in change.get_records() {
+                if let Record::KeyStatus(key) = record
+                    && key.status == KeyStatus::Destroyed
+                    && self.get_key_statuses().get(&key.key_id) == Some(key)
+                    && let Some(schedule) = self.find_schedule(&key.key_id).copied()
+                {
+                    self.schedule_receipts.remove(&schedule.change);
+                }
+            }
+        }
     }
 
     /// Returns whether this node has known of the present schedule of `key_id` for its whole period.
