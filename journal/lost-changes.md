@@ -14,7 +14,7 @@ So the cancellation had to reach the nodes by any means, and was allowed to skip
 
 | Effect on the nodes' state | Delivered |
 |---|---|
-| None, because the nodes have a record that outranks it | With its entry, so that it holds back nothing |
+| None, because the nodes have a signed record that outranks it | With its entry, so that it holds back nothing |
 | It revokes, disables or freezes | Always, also without its entry |
 | Any other that can be undone: a grant, an enabling, a schedule, a layout | Unless the nodes have a change of the same subject that is no ancestor of its entry |
 | One that cannot be undone: a key becomes destroyed, a running node is fenced, a key has fewer than 3 shares | Only if the running command asks for the same: `key destroy` of those keys, `--fence-running`, `--accept-key-loss` |
@@ -40,7 +40,7 @@ The log keeps the certificate of the entry before each destruction, replacement 
 
 ## The model test
 
-`session/restore_model` draws a history of up to 6 commands, a restore point, up to 3 later commands, up to 3 stopped nodes, and 3 synchronizations with files of any age, with or without a key and after the expiry or before.
+`session/restore_model` draws a history of up to 6 commands, whose last can be offline, a restore point, up to 3 later commands, up to 3 stopped nodes, and 3 synchronizations with files of any age, with or without a key and after the expiry or before.
 It runs the real checks and merges, with constructed statuses and votes. The model is a cluster that was never restored. One more property is that the newest file restores every safe history, so withholding everything fails too.
 
 | Violated property, in 6,000 cases | Before | First version of the rule | Now |
@@ -51,7 +51,14 @@ It runs the real checks and merges, with constructed statuses and votes. The mod
 
 The one case was real: a lost rotation omits the nodes' later changes from the merged state, so the index of subjects lacked them.
 The 10 were the model's: it took the status for the erasure, which a cancellation prevents even if a rotation has omitted it (T6). The first column still has that definition.
-The test has no locks, offline changes, layouts or rotations after the restore, and it reproduces the order of `run_sync_pass` instead of calling it. The tests of `undelivered` and `commits` run the real commands.
+
+Adding offline changes and rotations after the restore then found two more bugs, in 15,000 cases:
+
+- **376 fencings.** Such a rotation omits the lost changes, so no check saw them. An omitted replacement still fences. Omitted changes of nodes and layouts now get all checks. This bug was older than the rule.
+- **One grant.** The check merges a lost revocation before its entry, where T13 raises its number above the later grants. Lost grants then seemed outranked, until the entry lowered that number again.
+  Only signed numbers now count for that.
+
+The test has no locks and no layouts, and it reproduces the order of `run_sync_pass` instead of calling it. The tests of `undelivered` and `commits` run the real commands.
 
 ## What it replaces
 

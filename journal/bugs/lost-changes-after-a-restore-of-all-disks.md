@@ -9,7 +9,7 @@
 5. An operator who stopped 3 restored nodes, as the refusal advised, had them fenced under the old acceptance of key loss.
 6. An expired policy was withheld with the replacement that followed it, and a cancellation with another key's outdated record.
 
-The model test then found two more. An older file erased a cancelled key whenever it was synchronized first, with exit code 0. And a lost grant ended a later narrowing that had the sequence number of its own predecessor.
+The model test then found three more. After a rotation that followed the restore, a lost replacement fenced a running node without any check. An older file erased a cancelled key whenever it was synchronized first, with exit code 0. And a lost grant ended a later narrowing that had the sequence number of its own predecessor.
 
 **Cause.** `cluster sync` took an old approval for consent to an irreversible effect, and equal sequence numbers for equal histories.
 Three rounds of fixes tried to deliver the cancellation before any older file could deliver the destruction. Each closed the reported orders, and case 3 came from the last one.

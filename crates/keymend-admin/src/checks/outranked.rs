@@ -1,6 +1,6 @@
 //! P10: the records of a lost change that have no effect, because the nodes have later ones.
 
-use keymend_types::cluster::{Change, ClusterState, KeyStatus, Record};
+use keymend_types::cluster::{Change, ClusterState, KeyStatus, KeyStatusRecord, Record};
 
 /// Returns `change` without the records that `state` outranks, if all others cancel destructions.
 ///
@@ -21,17 +21,22 @@ pub(crate) fn exclude_outranked_records(change: &Change, state: &ClusterState) -
     if effective.get_records().iter().all(is_independent) { effective } else { change.clone() }
 }
 
-/// Returns whether a merge of `record` leaves the value of its client or key in `state` unchanged.
+/// Returns whether a signed record of `state` outranks `record`, whatever the order of the log.
 fn is_outranked(record: &Record, state: &ClusterState) -> bool {
+    let Some(sequence) = state.find_signed_sequence(record) else { return false };
     match record {
-        Record::Client(client) => (state.get_clients().get(&client.public_key))
-            .is_some_and(|current| client.sequence < current.sequence),
-        Record::KeyStatus(key) => state.find_status_record(&key.key_id).is_some_and(|current| {
+        Record::Client(client) => client.sequence < sequence,
+        Record::KeyStatus(key) => {
             // T7: a destruction loses every tie. Otherwise the more restrictive status wins it.
-            let loses_tie = key.status == KeyStatus::Destroyed
-                || (key.status <= current.status && current.status != KeyStatus::Destroyed);
-            key.sequence < current.sequence || (key.sequence == current.sequence && loses_tie)
-        }),
+            let loses_tie = |current: KeyStatusRecord| {
+                current.sequence == sequence
+                    && (key.status == KeyStatus::Destroyed
+                        || (key.status <= current.status && current.status != KeyStatus::Destroyed))
+            };
+            key.sequence < sequence
+                || (key.sequence == sequence
+                    && state.find_status_record(&key.key_id).is_some_and(loses_tie))
+        }
         _ => false,
     }
 }

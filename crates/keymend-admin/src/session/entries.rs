@@ -81,7 +81,15 @@ impl Session {
             let (digest, Ok(entry)) = (signed.compute_digest(), signed.parse_entry()) else {
                 continue;
             };
-            let changes = entry.changes.iter().filter_map(|key| state.get_changes().get(key));
+            // T6: a change that a later rotation omits grants nothing, but still fences and removes nodes.
+            let needs_checks = |signed: &&SignedChange| {
+                let digest = signed.compute_digest();
+                state.get_changes().contains_key(&digest)
+                    || !(state.is_signing_restriction(signed)
+                        || node_state.is_omission_known(&digest))
+            };
+            let changes = entry.changes.iter().filter_map(|key| state.get_portable_change(key));
+            let changes = changes.filter(needs_checks);
             let changes: Vec<_> = changes.cloned().collect();
             if overridden.contains(&digest) {
                 let is_abandoned = |signed: &&SignedChange| {

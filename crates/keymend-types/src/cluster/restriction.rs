@@ -123,6 +123,13 @@ fn rank_records(history: &[RankedRecord], log: &Log) -> Ranking {
 }
 
 impl ClusterState {
+    /// Returns the highest number that the operators have signed for the client or key of `record`.
+    /// A raised number can be higher, and falls again if a fork lists its restriction earlier.
+    pub fn find_signed_sequence(&self, record: &Record) -> Option<u64> {
+        let history = self.records.restrictions.histories.get(&find_subject(record)?.0)?;
+        history.iter().map(|ranked| ranked.sequence).max()
+    }
+
     /// Returns what a grant or an enabling of `subject` adds to its sequence number, so that every
     /// further restriction outdates it, even one that leaves the subject's number unchanged.
     pub(super) fn count_repeated_restrictions(&self, subject: Subject) -> u64 {

@@ -112,8 +112,13 @@ pub(super) fn build_initial_state() -> ClusterState {
     state
 }
 
-/// Commits `action` at `unix_ms`, and advances that. Returns false if its command would be refused.
-pub(super) fn commit_action(state: &mut ClusterState, action: Action, unix_ms: &mut u64) -> bool {
+/// Applies `action` at `unix_ms`, and advances that. Returns false if its command would be refused.
+pub(super) fn apply_action(
+    state: &mut ClusterState,
+    action: Action,
+    is_offline: bool,
+    unix_ms: &mut u64,
+) -> bool {
     let propose_status = |index, status| state.propose_key_status(get_key_id(index), status);
     let propose_replacements = |count: usize| {
         let replaced = list_replaced_nodes(state);
@@ -156,7 +161,10 @@ pub(super) fn commit_action(state: &mut ClusterState, action: Action, unix_ms: &
         signed.add_approval(&derive_key(operator_seed + 1));
     }
     signed.add_submission(&derive_key(operator_seed), *unix_ms);
-    commit_changes(state, &[signed], *unix_ms);
+    match is_offline {
+        true => drop(state.merge_changes(&[signed])),
+        false => commit_changes(state, &[signed], *unix_ms),
+    }
     *unix_ms = next_ms;
     true
 }
@@ -214,5 +222,9 @@ pub(super) async fn sync_file(
     }
     let deliverable = session.build_deliverable_state(&checked);
     deliver_state(&deliverable);
-    checked.require_deliverable().is_ok() && nodes.get_digest() == deliverable.get_digest()
+    // The command also fails if a rotation omits a change of the file that no node enforces.
+    let is_file_merged = file.get_changes().keys().all(|digest| nodes.is_omission_known(digest));
+    checked.require_deliverable().is_ok()
+        && is_file_merged
+        && nodes.get_digest() == deliverable.get_digest()
 }

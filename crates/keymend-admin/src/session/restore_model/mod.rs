@@ -14,13 +14,15 @@ use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
 use self::fixture::{
-    NODE_IDS, build_destruction, build_initial_state, commit_action, get_key_id, list_permissions,
+    NODE_IDS, apply_action, build_destruction, build_initial_state, get_key_id, list_permissions,
     list_replaced_nodes, sync_file,
 };
 use super::delayed::Intent;
 use crate::get_unix_time_ms;
 
 const DEFAULT_SEED_COUNT: u64 = 6_000;
+/// Rare cases. 11,916: a lost revocation raises a number, so that a lost grant only seems outranked.
+const REGRESSION_SEEDS: [u64; 1] = [11_916];
 /// Of every proposal except a schedule.
 const LIFETIME_MS: u64 = 86_400_000;
 const MAX_HISTORY_LENGTH: usize = 6;
@@ -116,11 +118,13 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
     let has_expired = rng.random_bool(0.3);
     let mut unix_ms = get_unix_time_ms() - LIFETIME_MS / 2 - u64::from(has_expired) * LIFETIME_MS;
     let (mut files, mut history) = (vec![initial_state.clone()], Vec::new());
-    let history_length = rng.random_range(1..=MAX_HISTORY_LENGTH);
+    let (history_length, ends_offline) =
+        (rng.random_range(1..=MAX_HISTORY_LENGTH), rng.random_bool(0.2));
     while history.len() < history_length {
         let actions = if rng.random_bool(0.2) { CLUSTER_ACTIONS } else { &subject_actions };
         let (action, mut state) = (*actions.choose(rng).unwrap(), files[history.len()].clone());
-        if commit_action(&mut state, action, &mut unix_ms) {
+        let is_offline = ends_offline && history.len() + 1 == history_length;
+        if apply_action(&mut state, action, is_offline, &mut unix_ms) {
             files.push(state);
             history.push(action);
         }
@@ -128,8 +132,12 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
     let (newest_index, backup_index) = (history_length, rng.random_range(0..history_length));
     let (mut nodes, mut later) = (files[backup_index].clone(), Vec::new());
     for _ in 0..rng.random_range(0..=MAX_LATER_ACTION_COUNT) {
-        let action = *subject_actions.choose(rng).unwrap();
-        later.extend(commit_action(&mut nodes, action, &mut unix_ms).then_some(action));
+        // T6: two rotations of the same operators split the cluster.
+        let is_rotation =
+            rng.random_bool(0.1) && !history[backup_index..].contains(&Action::Rotate);
+        let action =
+            if is_rotation { Action::Rotate } else { *subject_actions.choose(rng).unwrap() };
+        later.extend(apply_action(&mut nodes, action, false, &mut unix_ms).then_some(action));
     }
     let stopped = BTreeSet::from_iter(NODE_IDS.into_iter().take(rng.random_range(0..=THRESHOLD)));
     let (model, later_model) =
@@ -138,7 +146,7 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
         model.get(&Subject::Key(0)).is_some_and(|(_, last)| *last == Action::Destroy);
     let mut description = format!(
         "seed {seed}: {history:?}, restore to {backup_index}, then {later:?}, stopped {stopped:?}, \
-         has_expired {has_expired}"
+         has_expired {has_expired}, ends_offline {ends_offline}"
     );
     let (mut has_used_newest, mut has_succeeded) = (false, false);
     for _ in 0..3 {
@@ -179,7 +187,10 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
             check(is_restricted || !has_succeeded, "no restriction is lost with exit code 0")?;
             let needs_no_entry =
                 matches!(last_action, Action::Disable(_) | Action::SetPermissions([]))
-                    && !history[backup_index..].contains(&Action::Rotate);
+                    && !history[backup_index..]
+                        .iter()
+                        .chain(&later)
+                        .any(|action| *action == Action::Rotate);
             check(
                 is_restricted || !has_used_newest || !needs_no_entry,
                 "a revocation or disabling is delivered without its entry",
@@ -189,7 +200,7 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
     // A check that withholds everything would have all other properties.
     let (file, mut nodes) = (&files[newest_index], files[backup_index].clone());
     let (replaced, destruction) = (list_replaced_nodes(file), build_destruction(file));
-    if replaced.len() < THRESHOLD {
+    if replaced.len() < THRESHOLD && !ends_offline {
         let intent = if is_destroyed(file) { Intent::Change(&destruction) } else { Intent::Sync };
         let is_success = sync_file(file, &mut nodes, &replaced, false, intent).await;
         if !is_success || nodes.get_digest() != file.get_digest() {
@@ -206,7 +217,7 @@ fn lost_changes_match_the_model_in_any_order() {
         .map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
     let initial_state = build_initial_state();
     let build_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let results = (0..seed_count).into_par_iter().map_init(
+    let results = (0..seed_count).into_par_iter().chain(REGRESSION_SEEDS).map_init(
         || build_runtime().unwrap(),
         |runtime, seed| runtime.block_on(check_case(&initial_state, seed)).err(),
     );

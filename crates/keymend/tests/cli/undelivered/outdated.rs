@@ -309,6 +309,21 @@ async fn lost_acceptance_of_any_loss_fences_no_running_node() {
     assert_eq!(cluster.get_exit_status(NodeId(1)), None);
 }
 
+/// T6: the rotation omits the lost replacement, which would still fence its node.
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_replacement_fences_no_running_node_after_a_later_rotation() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_copied_cluster(&workspace).await;
+    workspace.run_command(&build_replacement(&workspace, 1));
+    restore_disks(&workspace, &cluster).await;
+    workspace.run_command(&format!("{} {APPROVAL} {NEW_APPROVAL}", build_rotation(&workspace)));
+    workspace.expect_error(1, "cluster sync --cluster lost.json", "still answers");
+    workspace.run_command("cluster status --wait 5m");
+    assert_eq!(cluster.get_exit_status(NodeId(1)), None);
+    workspace.run_command("cluster sync --cluster lost.json --discard-withheld");
+    workspace.run_command("cluster status --wait 5m --cluster lost.json");
+}
+
 /// The policy that was set after the restore outdates the lost one.
 #[tokio::test(flavor = "multi_thread")]
 async fn grant_that_follows_a_withheld_policy_is_withheld() {
