@@ -19,6 +19,8 @@ const PAUSE_FACTOR: u32 = 4;
 /// The pause after a setup's job grows from zero to that between these waits of the event loop for a
 /// core. At the first, five holders sign in about 20 ms, and at the second in about 90 ms.
 const SETUP_CORE_WAITS: Range<Duration> = Duration::from_micros(200)..Duration::from_micros(800);
+/// The driver measures that wait at this interval.
+const PAUSE_REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 /// Exceeds a setup's job, its pause and the wait for the next step.
 const SETUP_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Limits the effect of a process that was paused during a job.
@@ -39,6 +41,19 @@ struct Slot {
     /// The peer whose job is running, or was the last before the current pause.
     occupant: Option<NodeId>,
     started_at: Instant,
+    /// The start and the full length of a pause that follows [`SETUP_CORE_WAITS`].
+    adaptive_pause: Option<(Instant, Duration)>,
+}
+
+impl Slot {
+    /// A job that has queued behind a rebuild has a long pause, which must end with that load.
+    fn compute_remaining_pause(&self, context: &Context) -> Duration {
+        let Some((started_at, full_pause)) = self.adaptive_pause else { return Duration::ZERO };
+        let Range { start, end } = SETUP_CORE_WAITS;
+        let excess = context.get_core_wait().clamp(start, end) - start;
+        let pause = MAX_PAUSE.min(full_pause.mul_f64(excess.div_duration_f64(end - start)));
+        pause.saturating_sub(context.get_now() - started_at)
+    }
 }
 
 /// The slots of the paced jobs.
@@ -115,7 +130,7 @@ impl Schemes {
             context.setups_active_until = context.get_now() + SETUP_IDLE_TIMEOUT;
         }
         self.pacer.slots[kind as usize] =
-            Slot { occupant: Some(peer_id), started_at: context.get_now() };
+            Slot { occupant: Some(peer_id), started_at: context.get_now(), adaptive_pause: None };
         context
             .start_job(Priority::Background, move || SchemeResult::Paced(cost, Box::new(work())));
     }
@@ -129,21 +144,26 @@ impl Schemes {
     ) {
         let is_setup = matches!(result, SchemeResult::Setup(_));
         let kind = if is_setup { PairJobKind::Setup } else { PairJobKind::Refill };
-        let duration = cost.max(context.get_now() - self.pacer.slots[kind as usize].started_at);
+        let (now, slot) = (context.get_now(), &mut self.pacer.slots[kind as usize]);
+        let duration = cost.max(now - slot.started_at);
         let mut pause = PAUSE_FACTOR * duration;
         // R9: the setups of an added cell would leave no core for the burst of a failure.
         if context.cluster.get_active_layouts().count() > 1 {
             pause = context.throttle_interval(pause);
         } else if is_setup {
-            let Range { start, end } = SETUP_CORE_WAITS;
-            let excess = context.get_core_wait().clamp(start, end) - start;
-            pause = pause.mul_f64(excess.div_duration_f64(end - start));
+            slot.adaptive_pause = Some((now, pause));
+            pause = Duration::ZERO;
         }
         context.start_timer(MAX_PAUSE.min(pause), SigningTimer::PairJobs(kind));
     }
 
-    /// Ends the pause, and offers the slot of `kind` to each peer in turn.
+    /// Ends the pause if it is over, and then offers the slot of `kind` to each peer in turn.
     pub(crate) fn resume_pair_jobs(&mut self, context: &mut Context, kind: PairJobKind) {
+        let remaining = self.pacer.slots[kind as usize].compute_remaining_pause(context);
+        if !remaining.is_zero() {
+            context.start_timer(remaining.min(PAUSE_REVIEW_INTERVAL), SigningTimer::PairJobs(kind));
+            return;
+        }
         let previous = self.pacer.slots[kind as usize].occupant.take();
         let mut peer_ids: Vec<_> =
             self.peers.keys().copied().filter(|id| *id != context.id).collect();

@@ -79,6 +79,34 @@ fn five_holders_sign_a_few_round_trips_after_their_return() {
     }
 }
 
+/// The first job takes 200 ms while the cores are busy, so its full pause is 800 ms.
+#[test]
+fn pause_between_setups_ends_with_the_wait_for_a_core() {
+    let (mut cluster, node_id) = (start_cluster().0, NodeId(1));
+    let set_load = |cluster: &mut Cluster, job_time, core_wait| {
+        cluster.set_job_time(node_id, job_time);
+        (0..16).for_each(|_| cluster.with_node(node_id, |node| node.record_core_wait(core_wait)));
+    };
+    cluster.restart_node(node_id);
+    set_load(&mut cluster, Duration::from_millis(200), Duration::from_millis(1));
+    cluster.run_for(Duration::from_millis(450));
+    set_load(&mut cluster, Duration::ZERO, Duration::ZERO);
+    let duration = measure_wait(&mut cluster, &[node_id], |node| {
+        node.get_status().peers.iter().all(|peer| peer.can_sign)
+    });
+    assert!(duration < Duration::from_millis(250), "{duration:?}");
+}
+
+/// R9: a replacement's readiness waits for its setups, and not for its catalog.
+#[test]
+fn setups_of_a_replacement_precede_its_catalog() {
+    let (mut cluster, node_id) = (start_cluster().0, NodeId(12));
+    cluster.replace_node(node_id);
+    cluster.set_job_time(node_id, Duration::from_millis(20));
+    measure_wait(&mut cluster, &[node_id], |node| !node.get_status().recovery.is_catalog_unchecked);
+    assert!(cluster.get_node(node_id).get_status().is_ready_with_all_peers());
+}
+
 /// S6: a corrupt peer opens a new subscription every millisecond.
 #[test]
 fn new_subscriptions_cause_a_bounded_rate_of_updates() {
