@@ -25,6 +25,8 @@ const SIGNING_MEMORY: Duration = Duration::from_secs(2);
 /// A longer mean wait shows that about 70% of the cores are busy. That leaves room for the burst of
 /// a failure, which the level follows only after a few samples.
 const MAX_CORE_WAIT: Duration = Duration::from_micros(100);
+/// A longer mean wait shows that no core is idle.
+const SATURATED_CORE_WAIT: Duration = Duration::from_micros(400);
 /// The time in which the level rises from 0 to its maximum.
 const RISE_TIME: Duration = Duration::from_secs(8);
 
@@ -123,6 +125,11 @@ impl Context {
     /// Returns whether work that has no rate, and that nothing waits for, may start.
     pub(crate) fn has_spare_cores(&self) -> bool {
         self.get_background_share() >= 0.5
+    }
+
+    /// Returns whether this node signs, and any further work would delay that.
+    pub(crate) fn is_machine_saturated(&self) -> bool {
+        self.throttle.core_wait > SATURATED_CORE_WAIT && self.get_now() < self.throttle.active_until
     }
 
     /// Returns the rate that replaces `rate` at present. It is 0 only if `rate` is.

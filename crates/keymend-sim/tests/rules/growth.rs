@@ -11,6 +11,7 @@ use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::route::RouteMessage;
+use keymend_protocol::sign::{SignMessage, VoleMessage};
 use keymend_sim::{Cluster, ClusterOptions};
 
 use crate::moves::{replace_all_holders, set_move_rate};
@@ -174,6 +175,21 @@ fn measure_setup_time(has_moves: bool) -> Duration {
 fn setups_yield_to_signing_only_during_moves() {
     let [usual, during_moves] = [false, true].map(measure_setup_time);
     assert!(during_moves > 2 * usual, "{during_moves:?} during moves, and {usual:?} otherwise");
+}
+
+#[test]
+fn idle_vole_pools_fill_only_once_the_machine_is_not_saturated() {
+    let (mut cluster, key, ..) = start_with_key(5);
+    run_with_core_wait(&mut cluster, Some(&key), LONG_WAIT, SECOND);
+    let refills = record_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Sign(SignMessage::Vole(VoleMessage::Request(_)))).then_some(())
+    });
+    let request = cluster.create_key_request(Scheme::EcdsaSecp256k1);
+    cluster.send_request(NodeId(1), request);
+    run_with_core_wait(&mut cluster, Some(&key), LONG_WAIT, 5 * SECOND);
+    assert_eq!(refills.take().len(), 0);
+    run_with_core_wait(&mut cluster, Some(&key), Duration::ZERO, 2 * SECOND);
+    assert!(refills.take().len() >= 5 * 4);
 }
 
 /// Each node of an added cell is in that state until half of its peers have linked.

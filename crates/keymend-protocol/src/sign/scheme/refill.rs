@@ -181,13 +181,14 @@ impl Schemes {
         if is_surplus_suspended {
             self.get_vole_pool(peer_id).limit_credit();
         }
-        while let Some((count, urgency)) = self.get_vole_pool(peer_id).plan_refill(
-            now,
-            &context.limits,
-            round_trip,
-            overdue_after,
-            &setup,
-        ) && self.can_start_job(urgency)
+        // R9: the minimum reserves of all pairs would keep a machine with many nodes saturated.
+        let mut limits = context.limits;
+        if context.is_machine_saturated() {
+            limits.min_vole_demand = 0;
+        }
+        while let Some((count, urgency)) =
+            self.get_vole_pool(peer_id).plan_refill(now, &limits, round_trip, overdue_after, &setup)
+            && self.can_start_job(urgency)
             && (are_recovered || urgency > Urgency::Reserve)
             && (urgency != Urgency::Surplus || !is_surplus_suspended)
         {
