@@ -74,6 +74,12 @@ impl MoveBacklog {
 
 /// Returns whether `target` has other holders for the key than `record`.
 pub(crate) fn is_misplaced(record: &KeyRecord, target: &Placement) -> bool {
+    let seed = record.key_id.get_seed();
+    // Most keys that move change their cell, which is much faster to select than its holders.
+    let has_other_cell = || {
+        let cell_id = target.find_cell(record.holders[0]).map(|cell| cell.cell_id);
+        cell_id != Some(target.select_cell(seed).cell_id)
+    };
     target.get_id() != record.layout
-        && target.select_holders(record.key_id.get_seed()) != record.holders
+        && (has_other_cell() || target.select_holders(seed) != record.holders)
 }

@@ -35,6 +35,8 @@ const REPEATED_PULL_DELAY: Duration = Duration::from_millis(15);
 pub(super) struct PeerInventory {
     /// This node's sums; empty until the two nodes have a key in common.
     bucket_digests: Vec<u128>,
+    /// The sum of all buckets, which each tick and each summary needs.
+    total_digest: u128,
     /// The number of versions in those sums.
     pub(super) version_count: u32,
     /// The peer's first pull since this node started has covered the key IDs below this one.
@@ -206,13 +208,17 @@ impl Reconciler {
             let hash = compute_version_hash(version.id, version.stage);
             for holder in version.record.holders.into_iter().filter(|holder| *holder != context.id)
             {
-                let PeerInventory { bucket_digests: digests, version_count, .. } =
+                let PeerInventory { bucket_digests: digests, total_digest, version_count, .. } =
                     self.inventories.entry(holder).or_default();
                 *version_count = if is_removed { *version_count - 1 } else { *version_count + 1 };
                 digests.resize(BUCKET_COUNT, 0);
-                let digest = &mut digests[usize::from(key_id.0[0])];
-                *digest =
-                    if is_removed { digest.wrapping_sub(hash) } else { digest.wrapping_add(hash) };
+                for digest in [&mut digests[usize::from(key_id.0[0])], total_digest] {
+                    *digest = if is_removed {
+                        digest.wrapping_sub(hash)
+                    } else {
+                        digest.wrapping_add(hash)
+                    };
+                }
             }
         }
     }
@@ -238,7 +244,7 @@ impl Reconciler {
             .collect();
         for peer in peers {
             let inventory = self.inventories.entry(peer).or_default();
-            let digest = inventory.compute_digest(0..BUCKET_COUNT);
+            let digest = inventory.total_digest;
             match &inventory.pull {
                 Some(_) => self.resume_pull(context, peer),
                 None if !inventory.is_synced => self.start_pull(context, peer),
@@ -282,7 +288,7 @@ impl Reconciler {
             pull_interval = pull_interval.max(interval.min(MAX_PULL_INTERVAL));
         }
         let has_new_claim = inventory.get_usable_claims() != inventory.get_latest_claims();
-        let digests = (inventory.compute_digest(0..BUCKET_COUNT), digest);
+        let digests = (inventory.total_digest, digest);
         if digests.0 == digest {
             if !inventory.missing_keys.is_empty() {
                 inventory.missing_keys = Arc::default();

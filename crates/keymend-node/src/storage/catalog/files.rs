@@ -30,6 +30,8 @@ pub(super) struct CatalogFiles {
     device: u64,
     max_recent_rows: usize,
     shards: Vec<Shard>,
+    /// The summaries of the root, unless a shard may have changed. Every peer's pass starts with them.
+    root_summaries: Option<[Summary; CHILD_COUNT]>,
     /// Has every recent row of the shards. It is `None` until it has been rewritten after a failure.
     log: Option<AppendableFile>,
     logged_row_count: usize,
@@ -50,6 +52,7 @@ impl CatalogFiles {
             device,
             max_recent_rows,
             shards: (0..SHARD_COUNT).map(get_path).map(Shard::new).collect(),
+            root_summaries: None,
             log: None,
             logged_row_count: 0,
             has_unsynced_rows: false,
@@ -137,6 +140,7 @@ impl CatalogFiles {
         }
         self.rewrite_excess_shards()?;
         self.append_rows(&Vec::from_iter(replacements.iter().map(|(row, _)| *row)))?;
+        self.root_summaries = None;
         for (row, stored) in &replacements {
             self.shards[get_shard_index(&row.key_id)].insert_row(*row, *stored);
         }
@@ -196,6 +200,7 @@ impl CatalogFiles {
         index: usize,
         operation: impl FnOnce(&mut Shard) -> io::Result<T>,
     ) -> io::Result<T> {
+        self.root_summaries = None;
         operation(&mut self.shards[index]).inspect_err(|error| {
             if is_damage(error) {
                 self.shards[index] = self.shards[index].salvage_rows();
@@ -256,11 +261,18 @@ impl CatalogStore for CatalogFiles {
     }
 
     fn get_summaries(&mut self, parent: Prefix) -> Option<[Summary; CHILD_COUNT]> {
+        let is_root = parent == Prefix::default();
+        if is_root && self.root_summaries.is_some() {
+            return self.root_summaries;
+        }
         let range = parent.get_key_range();
         let mut sums = [Summary::default(); CHILD_COUNT];
         for shard in &self.shards[get_shard_index(range.start())..=get_shard_index(range.end())] {
             let children = shard.summaries.get_children(parent);
             sums.iter_mut().zip(children).for_each(|(sum, child)| sum.add_summary(child));
+        }
+        if is_root {
+            self.root_summaries = Some(sums);
         }
         Some(sums)
     }
