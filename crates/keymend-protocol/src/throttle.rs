@@ -29,6 +29,11 @@ const MAX_CORE_WAIT: Duration = Duration::from_micros(100);
 const SATURATED_CORE_WAIT: Duration = Duration::from_micros(400);
 /// The time in which the level rises from 0 to its maximum.
 const RISE_TIME: Duration = Duration::from_secs(8);
+/// The same while keys move and the wait exceeds [`BUSY_CORE_WAIT`]. Half of a move's work follows
+/// seconds after its start, so a fast rise would admit more than the remaining cores can do.
+const BUSY_RISE_TIME: Duration = Duration::from_secs(64);
+/// A longer mean wait shows that about half of the cores are busy.
+const BUSY_CORE_WAIT: Duration = Duration::from_micros(15);
 
 /// A level that rises additively and falls multiplicatively, like TCP's congestion window.
 pub(crate) struct Throttle {
@@ -88,7 +93,10 @@ impl Context {
         } else if core_wait > MAX_CORE_WAIT {
             (f64::from(level) * MAX_CORE_WAIT.div_duration_f64(core_wait).clamp(0.5, 0.95)) as u32
         } else {
-            let rise = (now - sampled_at).div_duration_f64(RISE_TIME).min(1.0);
+            let is_busy =
+                core_wait > BUSY_CORE_WAIT && self.cluster.get_active_layouts().count() > 1;
+            let rise_time = if is_busy { BUSY_RISE_TIME } else { RISE_TIME };
+            let rise = (now - sampled_at).div_duration_f64(rise_time).min(1.0);
             level + (f64::from(MAX_LEVEL) * rise).ceil() as u32
         };
         let congested_since =

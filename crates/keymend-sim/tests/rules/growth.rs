@@ -123,6 +123,20 @@ fn new_layout_starts_at_the_lowest_share_and_reaches_the_full_one() {
 }
 
 #[test]
+fn share_of_moves_rises_slowly_while_half_of_the_cores_are_busy() {
+    let (mut cluster, key, ..) = start_with_key(5);
+    let get_share = |cluster: &Cluster| cluster.get_node(NodeId(1)).get_background_share();
+    let core_wait = Duration::from_micros(50);
+    run_with_core_wait(&mut cluster, Some(&key), core_wait, SECOND);
+    let added = cluster.add_node();
+    cluster.change_layout(&[added], &[]);
+    run_with_core_wait(&mut cluster, Some(&key), core_wait, 8 * SECOND);
+    assert!(get_share(&cluster) < 0.2);
+    run_with_core_wait(&mut cluster, Some(&key), core_wait, 56 * SECOND);
+    assert_eq!(get_share(&cluster), 1.0);
+}
+
+#[test]
 fn new_holder_forwards_a_request_for_an_unmoved_key_once() {
     let (mut cluster, keys, new_holders) = start_paused_moves(1);
     let recipients = record_messages(&mut cluster, |_, recipient, message| {
