@@ -4,6 +4,7 @@
 
 mod batches;
 mod gray_failures;
+mod hot_key;
 mod known_issues;
 mod many_clients;
 mod server;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use rand::RngExt;
 
-use super::attempt::sort_pair;
+use super::attempt::{Attempt, sort_pair};
 use super::coordinator::SigningCoordination;
 use super::history::History;
 use super::{Planner, Protocol};
@@ -35,7 +35,7 @@ const VERSION_COST: u32 = 1 << 4;
 pub(super) enum Selection {
     /// The best signers.
     Chosen(Choice),
-    /// The best pair was tried a moment ago.
+    /// The best pair was tried a moment ago, or still owes its answers.
     Delayed,
     /// There are enough holders only if silent ones answer.
     Silent,
@@ -172,7 +172,11 @@ impl Planner {
         };
         let mut duration = plan.duration;
         if let Some(quorum) = pair.and_then(|pair| history.find_quorum(&pair)) {
-            if now < quorum.next_attempt_at {
+            // S6: a repetition would wait behind the open attempt, and add to its signer's delay.
+            let is_awaited = |attempt: &Attempt| {
+                pair.is_some_and(|pair| attempt.peers == pair) && attempt.has_late_signer(context)
+            };
+            if now < quorum.next_attempt_at || coordination.attempts.iter().any(is_awaited) {
                 return Selection::Delayed;
             }
             duration -= now - quorum.first_attempt_at;
