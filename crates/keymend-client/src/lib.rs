@@ -22,6 +22,7 @@
 //! # }
 //! ```
 
+mod admission;
 mod batch;
 mod bulk_creation;
 mod client;

@@ -1,6 +1,7 @@
 //! Tests against mock nodes that speak TLS and HTTP/2 on a simulated network, in virtual time.
 //! They can be silent, slow or dishonest.
 
+mod admission;
 mod cluster_state;
 mod combining;
 mod creation;

@@ -1,0 +1,264 @@
+//! Limits the open single calls of a client that lacks CPU time (S6).
+//!
+//! A runtime serves its tasks in order of arrival, and each open call adds timers to it. So once it is
+//! behind, every call is late, and no node sees that queue. The excess waits here instead, before it is
+//! signed or sent. `journal/client-admission.md` has the measurements.
+//!
+//! The window applies only once both the runtime's timers and the calls are late. Latency alone is no
+//! evidence, because a slow network or a fault raises it too.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use keymend_types::KeyId;
+use keymend_types::api::{ErrorCode, Item, RequestError, Response};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::dispatch::RetryPolicy;
+use crate::{Client, Error, Result};
+
+/// The smallest window. The runtime's lag is sampled from half as many open calls on.
+const MIN_CALL_COUNT: usize = 128;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// The mean delay of a timer from which the runtime counts as behind. An idle one has about 1 ms.
+const MAX_LAG: Duration = Duration::from_millis(5);
+/// The window applies for this long after the latest congestion.
+const LIMIT_DURATION: Duration = Duration::from_secs(1);
+/// The time constant of the rate at which calls end.
+const SMOOTHING_TIME: Duration = Duration::from_millis(400);
+/// The window holds the calls that end within the latency target divided by this. By Little's law, that
+/// is their mean latency while it is full.
+const WINDOW_LATENCY_DIVISOR: u32 = 3;
+/// A call is late after it has waited for the latency target divided by this.
+const FRESH_WAIT_DIVISOR: u32 = 6;
+/// Late calls start only while less than this part of the window is in use.
+const LATE_WINDOW_SHARE: f32 = 0.75;
+/// While the window does not apply, this many more start. All at once would put the runtime behind again.
+const LATE_CALLS_PER_SAMPLE: usize = 32;
+
+/// The time at which an open call leaves the window, and a serial number. A late call probably waits
+/// for a fault or for an overloaded key, and must not block the calls of other keys.
+type CallId = (Instant, u64);
+
+/// The open and the waiting single calls of one client.
+#[derive(Default)]
+pub(crate) struct CallAdmission {
+    open_calls: BTreeSet<CallId>,
+    next_serial: u64,
+    /// The size of the window, and the time from which it decays.
+    window: Option<(f32, Instant)>,
+    limited_until: Option<Instant>,
+    /// The calls that can still be on time. They are served round-robin over their keys.
+    fresh_calls: BTreeMap<Option<KeyId>, VecDeque<WaitingCall>>,
+    /// The keys of `fresh_calls`, in serving order.
+    key_order: VecDeque<Option<KeyId>>,
+    late_calls: VecDeque<WaitingCall>,
+    /// It ends early with the runtime of the caller that started it.
+    monitor: Option<JoinHandle<()>>,
+}
+
+struct WaitingCall {
+    latency_target: Duration,
+    reply: oneshot::Sender<CallId>,
+}
+
+/// Counts a call as open until it is dropped.
+struct CallPermit<'a>(&'a Client, CallId);
+
+impl Drop for CallPermit<'_> {
+    fn drop(&mut self) {
+        let (mut admission, now) = (self.0.shared.admission.lock(), Instant::now());
+        let increase =
+            (self.0.latency_target / WINDOW_LATENCY_DIVISOR).div_duration_f32(SMOOTHING_TIME);
+        admission.window = Some((admission.get_window_size(now) + increase, now));
+        admission.open_calls.remove(&self.1);
+        admission.start_waiting_calls(now);
+    }
+}
+
+impl CallAdmission {
+    fn get_window_size(&self, now: Instant) -> f32 {
+        let (size, updated_at) = self.window.unwrap_or((0.0, now));
+        size * (-(now - updated_at).div_duration_f32(SMOOTHING_TIME)).exp()
+    }
+
+    fn has_free_slot(&self, now: Instant) -> bool {
+        self.limited_until <= Some(now) || self.is_usage_below(now, 1.0)
+    }
+
+    /// Returns whether less than `share` of the window is in use.
+    fn is_usage_below(&self, now: Instant, share: f32) -> bool {
+        self.open_calls.len() < MIN_CALL_COUNT.max((share * self.get_window_size(now)) as usize)
+    }
+
+    fn open_call(&mut self, now: Instant, latency_target: Duration) -> CallId {
+        self.next_serial += 1;
+        let call_id = (now + latency_target, self.next_serial);
+        self.open_calls.insert(call_id);
+        call_id
+    }
+
+    fn push_fresh_call(&mut self, key_id: Option<KeyId>, call: WaitingCall) {
+        let calls = self.fresh_calls.entry(key_id).or_default();
+        if calls.is_empty() {
+            self.key_order.push_back(key_id);
+        }
+        calls.push_back(call);
+    }
+
+    fn pop_fresh_call(&mut self) -> Option<WaitingCall> {
+        loop {
+            let key_id = self.key_order.pop_front()?;
+            let calls = self.fresh_calls.get_mut(&key_id).expect("each ordered key has a call");
+            let call =
+                std::iter::from_fn(|| calls.pop_front()).find(|call| !call.reply.is_closed());
+            match calls.is_empty() {
+                true => drop(self.fresh_calls.remove(&key_id)),
+                false => self.key_order.push_back(key_id),
+            }
+            if call.is_some() {
+                return call;
+            }
+        }
+    }
+
+    fn start_waiting_calls(&mut self, now: Instant) {
+        while self.has_free_slot(now)
+            && let Some(call) = self.pop_fresh_call()
+        {
+            self.start_call(now, call);
+        }
+        while self.is_usage_below(now, LATE_WINDOW_SHARE)
+            && let Some(call) = self.late_calls.pop_front()
+        {
+            self.start_call(now, call);
+        }
+    }
+
+    fn start_call(&mut self, now: Instant, WaitingCall { latency_target, reply }: WaitingCall) {
+        if let Err(call_id) = reply.send(self.open_call(now, latency_target)) {
+            self.open_calls.remove(&call_id);
+        }
+    }
+
+    /// Returns whether calls wait, or the typical one is about to be late. The latter holds if a quarter
+    /// of the open calls have less than a third of `latency_target` left.
+    fn is_congested(&self, now: Instant, latency_target: Duration) -> bool {
+        let old_count = || self.open_calls.range(..(now + latency_target / 3, 0)).count();
+        !self.key_order.is_empty() || 4 * old_count() >= self.open_calls.len()
+    }
+
+    fn needs_monitor(&self) -> bool {
+        self.open_calls.len() >= MIN_CALL_COUNT / 2
+    }
+}
+
+/// Samples the runtime's lag, and removes the late calls from the window, while many calls are open.
+async fn monitor_runtime(admission: Arc<Mutex<CallAdmission>>, latency_target: Duration) {
+    let mut mean_lag = Duration::ZERO;
+    loop {
+        let due_at = Instant::now() + SAMPLE_INTERVAL;
+        sleep_until(due_at).await;
+        let (mut admission, now) = (admission.lock(), Instant::now());
+        mean_lag = (3 * mean_lag + (now - due_at)) / 4;
+        if mean_lag >= MAX_LAG && admission.is_congested(now, latency_target) {
+            admission.limited_until = Some(now + LIMIT_DURATION);
+        } else if admission.limited_until <= Some(now) {
+            let count = admission.late_calls.len().min(LATE_CALLS_PER_SAMPLE);
+            let calls = Vec::from_iter(admission.late_calls.drain(..count));
+            calls.into_iter().for_each(|call| admission.start_call(now, call));
+        }
+        admission.open_calls = admission.open_calls.split_off(&(now, 0));
+        while admission.late_calls.pop_front_if(|call| call.reply.is_closed()).is_some() {}
+        admission.start_waiting_calls(now);
+        if !admission.needs_monitor() {
+            admission.monitor = None;
+            return;
+        }
+    }
+}
+
+/// Returns the ID under which the call of `receiver` has started, unless `deadline` comes first.
+async fn wait_for_start(
+    mut receiver: oneshot::Receiver<CallId>,
+    deadline: Instant,
+) -> Option<CallId> {
+    let result = timeout_at(deadline, &mut receiver).await;
+    receiver.close();
+    result.ok().map_or_else(|| receiver.try_recv().ok(), std::result::Result::ok)
+}
+
+impl Client {
+    /// Returns the verified result of one call, which first waits for a slot.
+    pub(crate) async fn execute_item(&self, item: Item) -> Result<Response> {
+        let (started, latency_target) = (Instant::now(), self.latency_target);
+        let slot = {
+            let mut admission = self.shared.admission.lock();
+            if admission.needs_monitor()
+                && admission.monitor.as_ref().is_none_or(JoinHandle::is_finished)
+            {
+                admission.monitor = Some(tokio::spawn(monitor_runtime(
+                    self.shared.admission.clone(),
+                    latency_target,
+                )));
+            }
+            if admission.has_free_slot(started) {
+                Ok(CallPermit(self, admission.open_call(started, latency_target)))
+            } else {
+                let (reply, receiver) = oneshot::channel();
+                let key_id = item.operation.get_key_id().copied();
+                admission.push_fresh_call(key_id, WaitingCall { latency_target, reply });
+                Err(receiver)
+            }
+        };
+        let (_permit, client) = match slot {
+            Ok(permit) => (permit, self),
+            Err(receiver) => {
+                let permit = CallPermit(self, self.wait_for_slot(receiver, started).await?);
+                // Calls are combined only if their timeouts are equal.
+                let step = self.timeout / 64;
+                let waited = step * started.elapsed().div_duration_f32(step).ceil() as u32;
+                (permit, &self.with_timeout(self.timeout.saturating_sub(waited)))
+            }
+        };
+        // A waiting call stays small.
+        Box::pin(client.send_item(item)).await.map_err(|error| match error {
+            Error::Timeout { last_error, .. } => {
+                Error::Timeout { timeout: self.timeout, last_error }
+            }
+            error => error,
+        })
+    }
+
+    /// Waits as a fresh call, and then as long as a call that a node has refused as `overloaded`.
+    async fn wait_for_slot(
+        &self,
+        receiver: oneshot::Receiver<CallId>,
+        started: Instant,
+    ) -> Result<CallId> {
+        let (latency_target, max_wait) = (self.latency_target, self.timeout / 2);
+        let fresh_wait = max_wait.min(latency_target / FRESH_WAIT_DIVISOR);
+        if let Some(call_id) = wait_for_start(receiver, started + fresh_wait).await {
+            return Ok(call_id);
+        }
+        let message = "the client has too little CPU time for its open calls";
+        let error = Error::Refused(RequestError::new(ErrorCode::Overloaded, message));
+        let mut retries = RetryPolicy::default();
+        while !retries.is_error_final(self, started.elapsed(), true, &error) {
+            let (reply, receiver) = oneshot::channel();
+            {
+                let mut admission = self.shared.admission.lock();
+                admission.late_calls.push_back(WaitingCall { latency_target, reply });
+                admission.start_waiting_calls(Instant::now());
+            }
+            if let Some(call_id) = wait_for_start(receiver, started + max_wait).await {
+                return Ok(call_id);
+            }
+        }
+        Err(error)
+    }
+}

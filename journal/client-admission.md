@@ -1,0 +1,80 @@
+# An overload that the nodes cannot see
+
+## Problem
+
+Beside an Ed25519 burst above capacity, on a machine that the client shares with 48 nodes, nearly every request was late by seconds, and a rebuild took 6 to 13 s.
+`scenarios/large/ed25519-bursts.toml` repeats that. The nodes refused almost nothing: 3,886 of 283,000 requests. Latencies reached 13 s with a timeout of 10 s, so calls waited
+before the SDK even saw them. The queue was the client's Tokio runtime. It serves tasks in order of arrival, gets only its threads' share of saturated cores, and each open call adds timers to it.
+
+No rule at the nodes can order that queue. With every large client in the bulk window from the start, a 12-node copy had 15,425 timely signatures instead of 13,878, of 120,200.
+
+## Decision
+
+`keymend-client/src/admission.rs` limits the open single calls to those that end within 100 ms, by Little's law. The excess waits before it is signed, so it costs the nodes nothing.
+It takes the same 8,192 permits as a call that a node has refused, so the released promise holds: such a burst loses no call, and further ones fail with `overloaded`, now after 50 ms.
+
+| Signal for the limit | Why not, or why |
+|---|---|
+| Latency alone | A slow zone or a longer route would throttle a client whose cluster is idle. Not built |
+| The nodes' refusals | There were almost none |
+| The lag of a 10 ms timer alone | The first version, which the table below measures. It would also throttle a failover between distant zones on busy cores, whose calls take 200 ms and are on time |
+| **That lag, while a quarter of the open calls are 200 ms old** | It starts only when the typical call is late. The first half second of an overload is therefore as slow as before |
+
+An open call leaves the window after 300 ms, so a key without a quorum blocks no other. Waiting calls take turns by key, so the hottest keys lose their calls first.
+
+## Results
+
+The full scenario on an idle 32-core EPYC without IFMA, built without LTO; **one run each**, with switches in one binary. 283,466 signatures were requested.
+
+| Variant | On time | Failed | Median; p99 of the successes, ms | Failed creations | Rebuild, s | CPU per attempt, µs | Steal, s |
+|---|---|---|---|---|---|---|---|
+| No limit | 4,223 | 18,763 | 8,763; 13,512 | 3,911 | 6.05 | 1,980 | 26 |
+| A window of 150 ms | 152,842 | 103,315 | 212; 402 | 0 | 1.19 | 2,236 | 0 |
+| 120 ms | 148,318 | 132,046 | 180; 317 | 0 | 0.99 | 2,516 | 3 |
+| 100 ms, and a wait of 30 ms instead of 50 | 172,720 | 108,630 | 123; 528 | 0 | 0.93 | 2,337 | 4 |
+| 90 ms | 155,804 | 127,609 | 132; 243 | 0 | 1.02 | 2,582 | 2 |
+| 90 ms, from a lag of 3 ms instead of 5 | 175,744 | 106,289 | 116; 264 | 0 | 0.88 | 2,338 | 0 |
+| 90 ms, with every large client in the bulk window | 167,119 | 116,308 | 130; 239 | 0 | 0.89 | 2,476 | 1 |
+| 70 ms | 101,579 | 181,886 | 123; 211 | 0 | 0.95 | 3,769 | 58 |
+
+The rebuild needed no change: its threads of low priority had starved behind the runnable threads of the backlog.
+
+**The price.** Long queues batch packets and wake-ups, so an attempt costs 15 to 30% more CPU with the limit. Calls also fail now that used to succeed after seconds, once more than 8,192 wait.
+
+## CPU per attempt: the target of 800 µs is missed
+
+The figure includes 7,500 node requests per second for the reads, and 400 creations/s. At the 9 ms of [a creation](missed-cost-targets.md), those alone take 3.6 cores, or 330 µs per attempt.
+A profile of 12 nodes at a quarter of the base rates, on 8 busy Zen 5 cores, is flat. In percent of the nodes' samples, with callees:
+
+| System calls | FROST's binding and challenge | HTTP handlers | HTTP/2 connections | The store | The allocator | SHA-2 | Copies |
+|---|---|---|---|---|---|---|---|
+| 19 | 10 | 10 | 8 | 6 | 8.6 | 5.5 | 4 |
+
+No caller has more than 0.3% in the allocator or 0.2% in copies. Hashing each message once less would save 0.5%. The same nodes took 770 µs per attempt with a backlog of seconds, 930 to 1,000 with the limit,
+and 1,700 to 1,900 below saturation, so the cost is that of wake-ups and cold caches, and it trades against latency.
+
+| Attempt; 20 nodes on 8 busy cores, one run each | On time | CPU per attempt, µs |
+|---|---|---|
+| Unchanged, with either signal | 58,563; 54,993 | 1,475; 1,612 |
+| While the event loop waits 0.5 ms for a core: 2 ms of inline jobs, and one worker thread | 52,384 | 1,605 |
+| That with 3 ms, and a pause of 6 ms between wake-ups instead of 2 | 53,153 | 1,396 |
+
+Neither was kept.
+
+## A hot key with three holders
+
+The simulator shows no fault of the windows beside pauses of 100 ms at half of the capacity: the maximum is 168 ms. But coordinators repeated 124 attempts with the same three signers, each behind its first
+one, and on 48 machines such repeats added a fifth to the sessions of a starved holder. A hedge now waits while a signer of that open attempt answers late, which leaves 25. The maximum is 159 ms.
+
+With one of the three paused two thirds of the time, every session takes over 150 ms, the window shrinks, and 456 of 2,000 calls were late or refused beside idle CPU time. Like a longer round trip, that is a delay which the window takes for a queue.
+
+Past the capacity, on 3 real holders with one busy core each, at 2,000/s:
+
+| Variant | On time, per run | Median of the successes, ms | Kept |
+|---|---|---|---|
+| Unchanged | 9,863; 9,087; 9,475 | 190; 190; 192 | |
+| In a standing queue, calls are fresh for 25 ms instead of 100 | 8,509; 9,215; 9,564 | 149; 151; 150 | No: more retries of late calls were served, and no more were on time |
+| Unchanged, in a longer run | 10,979 | 242 | |
+| Two thirds of the delay target, and less tolerance for small windows | 10,955 | 197 | No: [a lower tolerance](signing-planner.md) refuses requests on idle nodes with slow jobs |
+
+The p99 of 5 s in the first seconds of such an overload is the wait of those 8,192 calls, which a burst needs.
