@@ -23,7 +23,10 @@ pub use alarms::check_alarms;
 pub use availability::{Availability, list_outages};
 pub use convergence::{FinalState, NodeFinalState, check_convergence};
 pub use recovery::Recovery;
-pub use requests::{DEFAULT_DEADLINE_MS, ItemVerdict, check_best_effort_rate, check_requests};
+pub use requests::{
+    DEFAULT_DEADLINE_MS, ItemVerdict, check_best_effort_rate, check_requests,
+    check_timely_signature_rate,
+};
 pub use signatures::check_signatures;
 pub use versions::check_versions;
 pub use violations::{Rule, Violations};
@@ -31,7 +34,7 @@ pub use violations::{Rule, Violations};
 use crate::events::EventLog;
 use crate::history::{History, Key};
 use crate::image::StoreImage;
-use crate::scenario::Scenario;
+use crate::scenario::{Operation, Scenario};
 
 /// Everything that the harness recorded in one run.
 pub struct RunRecord {
@@ -83,6 +86,11 @@ pub fn check_run(run: &RunRecord) -> Analysis {
         .filter(|item| item.outcome.get_error().is_none());
     let best_effort_rate =
         check_best_effort_rate(&run.scenario, successes.count(), &mut violations);
+    let limit_ms = run.scenario.expect.max_latency_ms.unwrap_or(DEFAULT_DEADLINE_MS);
+    let timely_items = run.history.list_items(Operation::Sign).filter(|(request, item)| {
+        item.outcome.get_error().is_none() && request.interval.get_length_ms() <= limit_ms
+    });
+    check_timely_signature_rate(&run.scenario, timely_items.count(), &mut violations);
     Analysis { violations, verdicts, recoveries, lost_keys, best_effort_rate }
 }
 

@@ -91,6 +91,25 @@ pub fn check_best_effort_rate(
     rate
 }
 
+/// Checks `min_timely_signature_rate`. `timely_count` signatures have succeeded within `max_latency_ms`.
+pub fn check_timely_signature_rate(
+    scenario: &Scenario,
+    timely_count: usize,
+    violations: &mut Violations,
+) {
+    let rate = timely_count as f64 / scenario.duration_s;
+    if let Some(min_rate) = scenario.expect.min_timely_signature_rate
+        && rate < min_rate
+    {
+        violations.add_violation(
+            Rule::TooFewTimelySignatures,
+            format_args!(
+                "{rate:.1} signatures/s were on time; min_timely_signature_rate is {min_rate}"
+            ),
+        );
+    }
+}
+
 fn must_creation_succeed(
     run: &RunRecord,
     availability: &Availability<'_>,

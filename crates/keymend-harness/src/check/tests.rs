@@ -46,6 +46,19 @@ fn rejects_a_signature_that_ignores_the_derivation_path() {
 }
 
 #[test]
+fn counts_neither_late_nor_failed_signatures_as_timely() {
+    let mut run = build_run();
+    run.add_signature([1000.0, 1001.0]);
+    run.add_signature([1000.0, 3000.0]);
+    run.add_failure(Sign, 2000.0);
+    run.history.requests.iter_mut().for_each(|request| request.is_best_effort = true);
+    for (min_count, expected) in [(1.0, &[][..]), (1.1, &[TooFewTimelySignatures])] {
+        run.scenario.expect.min_timely_signature_rate = Some(min_count / run.scenario.duration_s);
+        assert_eq!(run.list_violated_rules(), expected);
+    }
+}
+
+#[test]
 fn exempts_only_errors_and_latency_of_best_effort_requests_and_checks_their_rate() {
     let mut run = build_run();
     for (start_s, end_s) in [(6, 7), (1, 4), (2, 3)] {

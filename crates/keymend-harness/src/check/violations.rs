@@ -43,6 +43,7 @@ pub enum Rule {
     RequestFailed,
     LatencyExceeded,
     BestEffortTooSlow,
+    TooFewTimelySignatures,
     RecoveryTooSlow,
     TriggerMissed,
 }

@@ -13,7 +13,9 @@ use super::part::{
 use super::profile::Profile;
 use super::usage::{UsageLog, measure_usage};
 use super::verdict::{check_incidents, check_monitor};
-use crate::check::{Rule, Violations, check_alarms, check_best_effort_rate};
+use crate::check::{
+    Rule, Violations, check_alarms, check_best_effort_rate, check_timely_signature_rate,
+};
 use crate::events::LoggedAlarm;
 use crate::history::Interval;
 use crate::output::{ItemSummary, Measurements, RecoverySummary, Report, Timeline, TimelineBin};
@@ -73,6 +75,7 @@ impl Parts {
             |bin: Interval, windows: &[Interval]| windows.iter().any(|window| window.overlaps(bin));
         let (mut violations, excused) = self.collect_violations();
         let best_effort_rate = self.check_best_effort_rate(&mut violations);
+        self.check_timely_signature_rate(&mut violations);
         let summarize_items = |operation, is_selected: &dyn Fn(Interval) -> bool| {
             self.summarize_items(operation, &[false, true], &excused, is_selected)
         };
@@ -153,6 +156,14 @@ impl Parts {
         self.loads
             .first()
             .map_or(0.0, |load| check_best_effort_rate(&load.scenario, success_count, violations))
+    }
+
+    fn check_timely_signature_rate(&self, violations: &mut Violations) {
+        let bins = self.merge_bins(Operation::Sign, &[false, true]);
+        let count = bins.values().map(|bin| bin.latencies.count_samples() - bin.missed_count).sum();
+        if let Some(load) = self.loads.first() {
+            check_timely_signature_rate(&load.scenario, count, violations);
+        }
     }
 
     fn collect_violations(&self) -> (Violations, Vec<ExemptFailure>) {

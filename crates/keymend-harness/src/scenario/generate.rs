@@ -66,6 +66,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
             max_latency_ms: Some(300.0),
             max_recovery_s: Some(10.0),
             min_best_effort_rate: None,
+            min_timely_signature_rate: None,
             lost_keys_held_by: None,
         },
     };

@@ -237,6 +237,8 @@ pub struct Expectations {
     pub max_recovery_s: Option<f64>,
     /// Best-effort items that succeed, per second in which a best-effort stream runs.
     pub min_best_effort_rate: Option<f64>,
+    /// Signatures of all streams that succeed within `max_latency_ms`, per second of `duration_s`.
+    pub min_timely_signature_rate: Option<f64>,
     pub lost_keys_held_by: Option<Vec<NodeId>>,
 }
 

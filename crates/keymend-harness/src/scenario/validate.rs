@@ -33,6 +33,8 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<()> {
     );
     check_range("expect.max_latency_ms", expect.max_latency_ms.unwrap_or(0.0), 0.0, 1e9)?;
     check_range("expect.max_recovery_s", expect.max_recovery_s.unwrap_or(0.0), 0.0, 1e9)?;
+    let min_timely_rate = expect.min_timely_signature_rate.unwrap_or(0.0);
+    check_range("expect.min_timely_signature_rate", min_timely_rate, 0.0, 1e9)?;
     if let Some(rate) = expect.min_best_effort_rate {
         check_range("expect.min_best_effort_rate", rate, 0.0, 1e9)?;
         ensure!(
