@@ -63,11 +63,11 @@ impl Reconciler {
     }
 
     /// R11: returns whether the rebuild can use more of this node's link or cores. It cannot while it
-    /// only waits for the last answers on a link that has shown spare capacity.
+    /// only waits for absent helpers or for inventories, on a link that has shown spare capacity.
     pub(crate) fn has_rebuild_work(&self, context: &Context) -> bool {
         let awaits_answers = self.range_pass.is_some() || !self.unreported_ranges.is_empty();
         self.tracker.is_blank()
-            && (self.has_unrequested_ranges()
+            && (self.has_unfinished_ranges()
                 || self.has_pending_keys()
                 || (awaits_answers && self.traffic.get_window(context) <= MIN_WINDOW_KEYS))
     }

@@ -178,8 +178,10 @@ impl Reconciler {
         self.range_pass.as_ref().is_some_and(|pass| pass.plan.has_urgent_span())
     }
 
-    pub(super) fn has_unrequested_ranges(&self) -> bool {
-        self.range_pass.as_ref().is_some_and(|pass| pass.plan.list_spans().next().is_some())
+    /// Returns whether a range has yet to be requested or stored. Otherwise a pass only has gaps.
+    pub(super) fn has_unfinished_ranges(&self) -> bool {
+        (self.range_pass.as_ref())
+            .is_some_and(|pass| !pass.open.is_empty() || pass.plan.list_spans().next().is_some())
     }
 
     pub(crate) fn handle_key_count(
