@@ -563,7 +563,7 @@ impl Node {
             Event::RecheckDue(key_id) => reconciler.recheck_key(context, key_id),
             Event::RequestAuthorized(authorized) => self.serve_authorized_request(*authorized),
             Event::VersionSettled(record) => {
-                self.catalog.announce_version(&record);
+                self.catalog.announce_version(context, &record);
                 self.lifecycle.record_settled_refresh(context, &record);
                 reconciler.recheck_restored_key(context, record.key_id);
             }

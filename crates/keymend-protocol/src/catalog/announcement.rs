@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use keymend_crypto::THRESHOLD;
 
 use super::replication::can_replicate;
-use super::{CatalogMessage, MAX_MESSAGE_ROWS, Row};
+use super::{CatalogMessage, Row};
 use crate::cluster::LayoutId;
 use crate::{Context, NodeId};
 
+/// R9: about 11 KB per peer. All rows of a second of bulk creations would fill a slow link at once.
+const BATCH_ROW_COUNT: usize = 256;
 /// Reports are kept for between one and two times this many ticks.
 const GENERATION_TICKS: u32 = 2;
 /// S6: bounds the reports of all peers in one generation. A pass finds the rows that are dropped.
@@ -27,21 +29,28 @@ pub(super) struct Announcements {
 }
 
 impl Announcements {
-    /// Announces `row` at the next tick. This node must be a holder of its version.
-    pub(super) fn queue_row(&mut self, row: Row) {
+    /// Announces `row` at the next tick, or with a full batch. This node must be a holder of its version.
+    pub(super) fn queue_row(&mut self, context: &mut Context, row: Row) {
         self.unsent.push(row);
+        if self.unsent.len() >= BATCH_ROW_COUNT {
+            self.send_rows(context);
+        }
     }
 
-    /// One frame per peer and tick keeps the cost independent of the rate of creations.
-    pub(super) fn handle_tick(&mut self, context: &mut Context) {
-        for rows in std::mem::take(&mut self.unsent).chunks(MAX_MESSAGE_ROWS) {
-            for peer in context.links.get_cell_peers().clone() {
-                if context.is_responsive(peer) {
-                    context.send_message(peer, CatalogMessage::Announcement(rows.into()));
-                } else {
-                    self.skipped_peers.insert(peer);
-                }
+    fn send_rows(&mut self, context: &mut Context) {
+        let rows = std::mem::take(&mut self.unsent);
+        for peer in context.links.get_cell_peers().clone() {
+            if context.is_responsive(peer) {
+                context.send_message(peer, CatalogMessage::Announcement(rows[..].into()));
+            } else {
+                self.skipped_peers.insert(peer);
             }
+        }
+    }
+
+    pub(super) fn handle_tick(&mut self, context: &mut Context) {
+        if !self.unsent.is_empty() {
+            self.send_rows(context);
         }
         let returned_peers =
             self.skipped_peers.extract_if(.., |peer| can_replicate(context, *peer));

@@ -334,9 +334,9 @@ impl Catalog {
     }
 
     /// Stores and announces the row of a version that has settled on this holder.
-    pub(crate) fn announce_version(&mut self, record: &KeyRecord) {
+    pub(crate) fn announce_version(&mut self, context: &mut Context, record: &KeyRecord) {
         let row = Row::from_record(record);
-        self.announcements.queue_row(row);
+        self.announcements.queue_row(context, row);
         self.queue_row(row);
     }
 

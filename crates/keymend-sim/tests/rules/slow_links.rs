@@ -262,6 +262,27 @@ fn stalled_versions_leave_most_of_a_slow_link_free() {
     assert_eq!(cluster.get_node(SLOW_NODE).get_status().keys.unsettled, 0);
 }
 
+/// R9: the rows of the creations would otherwise wait for a tick, and then fill the link at once.
+#[test]
+fn signing_is_timely_on_a_slow_link_after_a_bulk_creation() {
+    let (mut cluster, keys) = start_with_shares(5, 1);
+    let requests: Vec<_> = (0..2000).map(|_| cluster.create_key_request(Scheme::Ed25519)).collect();
+    let handles: Vec<_> = (requests.into_iter().zip(cluster.list_nodes().into_iter().cycle()))
+        .map(|(request, node_id)| cluster.send_request(node_id, request))
+        .collect();
+    handles.into_iter().for_each(|handle| drop(cluster.wait_for_reply(handle).result.unwrap()));
+    cluster.run_for(SECOND / 100);
+    cluster.set_bandwidth(SLOW_NODE, Some(4));
+    let mut handles = Vec::new();
+    for _ in 0..60 {
+        handles.push(cluster.send_sign_request(SLOW_NODE, &keys[0]));
+        cluster.run_for(SECOND / 50);
+    }
+    for reply in handles.into_iter().map(|handle| cluster.wait_for_reply(handle)) {
+        assert!(reply.result.is_ok() && reply.latency < DEADLINE, "{:?}", reply.latency);
+    }
+}
+
 /// The shares take about 60 s at the speed of the link.
 #[test]
 fn rebuild_finishes_on_a_very_slow_link() {
