@@ -77,6 +77,8 @@ impl Client {
             let fastest = (holders.clone())
                 .map(|(_, prediction, _)| (!prediction.is_serving(), prediction.response_time));
             let (_, fastest) = fastest.min().unwrap_or_default();
+            let get_excess =
+                |prediction: &Prediction| prediction.response_time.saturating_sub(fastest);
             let warm_holders = holders.clone().filter(|(_, prediction, _)| {
                 prediction.reachability != Reachability::Unreachable && !prediction.is_warming_up
             });
@@ -88,9 +90,8 @@ impl Client {
             };
             let has_other_zone = query.avoids_tried_zones
                 && holders.clone().any(|(endpoint, prediction, _)| {
-                    let excess = prediction.response_time.saturating_sub(fastest);
                     prediction.is_serving()
-                        && usual_duration + excess < time.get_remaining()
+                        && usual_duration + get_excess(prediction) < time.get_remaining()
                         && !unconnected.contains(&endpoint.node_id)
                         && !is_in_tried_zone(endpoint)
                 });
@@ -102,7 +103,7 @@ impl Client {
                     && !unconnected.contains(&endpoint.node_id)
             });
             let plans = plans.map(|(endpoint, prediction, random)| {
-                let excess = prediction.response_time.saturating_sub(fastest);
+                let excess = get_excess(prediction);
                 let mut plan = build_plan(prediction, usual_duration, excess);
                 // The random term spreads a hot key over its holders.
                 plan.load += ITEM_LOAD.mul_f32(*random)

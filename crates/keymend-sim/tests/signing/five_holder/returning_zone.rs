@@ -131,3 +131,17 @@ fn new_subscriptions_cause_a_bounded_rate_of_updates() {
     let update_count = update_count.take();
     assert!((20..=30).contains(&update_count), "{update_count} updates in 4 s");
 }
+
+/// The cell never answers as a whole, and the new processes have no setups for three holders.
+#[test]
+fn restarted_cluster_gets_its_seeds_beside_a_dead_node() {
+    let (mut cluster, _) = start_cluster();
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    let node_ids: Vec<_> = (1..NODE_COUNT).map(NodeId).collect();
+    for node_id in &node_ids {
+        cluster.run_for(Duration::from_millis(10));
+        cluster.restart_node(*node_id);
+    }
+    let duration = measure_wait(&mut cluster, &node_ids, |node| node.count_triple_seeds() == 45);
+    assert!(duration < Duration::from_millis(60), "{duration:?}");
+}

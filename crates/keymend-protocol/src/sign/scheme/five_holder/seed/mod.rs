@@ -30,6 +30,9 @@ use crate::{BootId, Context, EcdsaMode, IncarnationDigest, Instant, KeyId, NodeI
 /// The changes of this period share one update per subscriber, so the message count does not grow
 /// with the number of nodes that return together.
 const BATCH_DELAY: Duration = Duration::from_millis(200);
+/// A new process has no ECDSA setups to sign with meanwhile, and a peer can be late or dead. So its
+/// batches last this long at first, and then a quarter of the time since its first round.
+const INITIAL_BATCH_DELAY: Duration = Duration::from_millis(20);
 /// S6: this many rounds can follow each other sooner than that. A new process needs 3.
 const ROUND_BURST: u32 = 8;
 /// R9: one slice of about 1 ms examines this many entries, and the next follows after this delay.
@@ -55,6 +58,7 @@ pub(super) struct Seeds {
     timer: Option<(Instant, TimerId)>,
     /// When the rounds so far would have ended, at one per [`BATCH_DELAY`].
     budget_used_until: Instant,
+    first_round_at: Option<Instant>,
     has_job: bool,
     /// The first refresh during the current job, for each triple that this node owns.
     refresh_times: BTreeMap<MemberPair, Instant>,
@@ -264,7 +268,13 @@ impl Seeds {
             && !self.has_job
             && self.budget_used_until < context.get_now() + ROUND_BURST * BATCH_DELAY
             && context.links.get_cell_peers().iter().all(has_answered);
-        self.start_timer(context, if is_due { Duration::ZERO } else { BATCH_DELAY });
+        let delay = if is_due { Duration::ZERO } else { self.get_batch_delay(context) };
+        self.start_timer(context, delay);
+    }
+
+    fn get_batch_delay(&self, context: &Context) -> Duration {
+        let age = self.first_round_at.map_or(Duration::ZERO, |time| context.get_now() - time);
+        (age / 4).clamp(INITIAL_BATCH_DELAY, BATCH_DELAY)
     }
 
     /// Keeps a timer that is due earlier.
@@ -281,7 +291,9 @@ impl Seeds {
     fn publish_changes(&mut self, context: &mut Context) {
         if self.round.is_empty() {
             let now = context.get_now();
-            self.budget_used_until = (self.budget_used_until.max(now) + BATCH_DELAY)
+            self.first_round_at.get_or_insert(now);
+            let delay = self.get_batch_delay(context);
+            self.budget_used_until = (self.budget_used_until.max(now) + delay)
                 .min(now + (ROUND_BURST + 1) * BATCH_DELAY);
             self.publisher.announce_delivered_seeds();
             self.start_generation(context);
