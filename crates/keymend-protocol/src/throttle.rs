@@ -16,8 +16,10 @@ const MIN_LEVEL: u32 = MAX_LEVEL / 32;
 /// then rises to [`LASTING_MIN_LEVEL`] within the same time again, so that a drain still ends.
 const CONGESTION_TIMEOUT: Duration = Duration::from_secs(8);
 const LASTING_MIN_LEVEL: u32 = MAX_LEVEL * 3 / 8;
+/// A saturating wait of this many times the one before that rise is its result, and starts the timeout again.
+const MAX_WAIT_GROWTH: u32 = 2;
 /// A signature that takes longer, besides [`SIGNATURE_ROUND_TRIPS`] to the median peer, starts that
-/// timeout again. The minimum would otherwise saturate a machine that signing alone keeps busy.
+/// timeout again too. The minimum would otherwise saturate a machine that signing alone keeps busy.
 const MAX_SIGNATURE_DURATION: Duration = Duration::from_millis(100);
 const SIGNATURE_ROUND_TRIPS: u32 = 3;
 /// Without signing for this long, nothing is slowed.
@@ -43,6 +45,8 @@ pub(crate) struct Throttle {
     sampled_at: Instant,
     /// Since when `core_wait` has exceeded its limit, and no signature has been slow.
     congested_since: Option<Instant>,
+    /// `core_wait` over about the last 32 samples in which the minimum was not raised.
+    base_wait: Duration,
     /// The newest layout at the last sample.
     layout: Option<LayoutId>,
     /// Until then, there is signing to protect.
@@ -57,6 +61,7 @@ impl Default for Throttle {
             core_wait,
             sampled_at,
             congested_since: None,
+            base_wait: core_wait,
             layout: None,
             active_until,
         }
@@ -69,7 +74,7 @@ impl Context {
         self.throttle.active_until = self.get_now() + SIGNING_MEMORY;
     }
 
-    /// Notes that this node has answered a request with a signature after `duration`.
+    /// Notes that this node has answered a request with a signature, `duration` after its client began.
     pub(crate) fn record_signature_duration(&mut self, duration: Duration) {
         if duration <= MAX_SIGNATURE_DURATION || self.throttle.congested_since.is_none() {
             return;
@@ -99,9 +104,16 @@ impl Context {
             let rise = (now - sampled_at).div_duration_f64(rise_time).min(1.0);
             level + (f64::from(MAX_LEVEL) * rise).ceil() as u32
         };
-        let congested_since =
-            (core_wait > MAX_CORE_WAIT).then(|| self.throttle.congested_since.unwrap_or(now));
+        let base_wait = self.throttle.base_wait;
+        let has_grown = core_wait > SATURATED_CORE_WAIT.max(MAX_WAIT_GROWTH * base_wait);
+        let started_at = self
+            .throttle
+            .congested_since
+            .filter(|since| !has_grown || now - *since <= CONGESTION_TIMEOUT);
+        let congested_since = (core_wait > MAX_CORE_WAIT).then(|| started_at.unwrap_or(now));
         let overdue = (now - congested_since.unwrap_or(now)).saturating_sub(CONGESTION_TIMEOUT);
+        let base_wait =
+            if overdue.is_zero() { (31 * base_wait + core_wait) / 32 } else { base_wait };
         let progress = overdue.div_duration_f64(CONGESTION_TIMEOUT).min(1.0);
         let min_level = MIN_LEVEL.max((f64::from(LASTING_MIN_LEVEL) * progress) as u32);
         let level = level.clamp(min_level, MAX_LEVEL);
@@ -110,6 +122,7 @@ impl Context {
             core_wait,
             sampled_at: now,
             congested_since,
+            base_wait,
             layout,
             ..self.throttle
         };

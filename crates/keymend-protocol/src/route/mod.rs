@@ -322,7 +322,7 @@ impl Context {
     ) {
         let is_signature = matches!(result, Ok(Response::Signature(_)));
         if is_signature {
-            self.record_signature_duration(self.get_now() - requester.call.received_at);
+            self.record_signature_duration(requester.call.get_age(self.get_now()));
         }
         // After a pause, an input can precede the timer of the deadline.
         if is_signature && self.get_now() > requester.call.get_deadline() {

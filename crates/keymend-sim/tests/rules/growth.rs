@@ -91,6 +91,17 @@ fn lasting_wait_raises_the_share_only_while_signatures_are_prompt_for_their_link
     }
 }
 
+/// The node's own signatures stay prompt while a client on its machine starves.
+#[test]
+fn raised_minimum_ends_once_it_saturates_the_machine() {
+    let (mut cluster, key, ..) = start_with_key(5);
+    let get_share = |cluster: &Cluster| cluster.get_node(NodeId(1)).get_background_share();
+    run_with_core_wait(&mut cluster, Some(&key), Duration::from_micros(200), 12 * SECOND);
+    assert!(get_share(&cluster) > 1.0 / 8.0);
+    run_with_core_wait(&mut cluster, Some(&key), LONG_WAIT, SECOND / 4);
+    assert_eq!(get_share(&cluster), 1.0 / 32.0);
+}
+
 /// K5: each former holder tells each member of the new cell once.
 #[test]
 fn announced_move_needs_no_attestation_of_other_witnesses() {
@@ -103,6 +114,7 @@ fn announced_move_needs_no_attestation_of_other_witnesses() {
     cluster.wait_until("no key awaits a move", |cluster| {
         (1..=5).all(|id| cluster.get_node(NodeId(id)).get_status().keys.awaiting_move == Some(0))
     });
+    cluster.run_for(SECOND);
     let row_count: usize = row_counts.take().into_iter().sum();
     let expected = keys.len() * 5 * new_holders.len();
     assert!((expected..expected * 3 / 2).contains(&row_count), "{row_count} attested rows");
