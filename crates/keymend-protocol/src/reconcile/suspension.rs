@@ -61,8 +61,10 @@ impl SuspendedKey {
 struct ScanCause {
     /// The keys of these peers, which have a new link or answer again.
     peers: BTreeSet<NodeId>,
-    /// Whether one of them was silent in a suspended key's last round.
+    /// Whether one of them was silent in a suspended key's last round, until that has led to a decision
+    /// on a pass.
     has_returned_holder: bool,
+    follows_pass: bool,
     includes_all_keys: bool,
 }
 
@@ -353,20 +355,23 @@ impl Reconciler {
         }
     }
 
-    /// R11: many missing shares get a pass over the ranges, and the scan resumes the keys that it leaves.
-    fn start_scan(&mut self, context: &mut Context) -> Option<Scan> {
-        let has_returned_holder = self.suspensions.next_cause.as_ref()?.has_returned_holder;
-        let needs_pass =
-            has_returned_holder && self.is_pass_faster(context, self.count_absent_keys(context));
+    /// R11: many missing shares get a pass over the ranges, and the next scan resumes the keys that it
+    /// leaves. The pass waits for no running scan, whose keys can be queued behind all single repairs.
+    fn start_pass_for_returned_holder(&mut self, context: &mut Context) -> Option<()> {
+        self.suspensions.next_cause.as_ref().filter(|cause| cause.has_returned_holder)?;
+        let needs_pass = self.is_pass_faster(context, self.count_absent_keys(context));
         if needs_pass {
             self.start_further_pass(context)?;
         }
-        let started_at = (!needs_pass).then(|| context.get_now());
-        Some(Scan {
-            cause: self.suspensions.next_cause.take()?,
-            next_key_id: KeyId::MIN,
-            started_at,
-        })
+        let cause = self.suspensions.next_cause.as_mut()?;
+        (cause.has_returned_holder, cause.follows_pass) = (false, cause.follows_pass || needs_pass);
+        Some(())
+    }
+
+    fn start_scan(&mut self, context: &Context) -> Option<Scan> {
+        let cause = self.suspensions.next_cause.take_if(|cause| !cause.has_returned_holder)?;
+        let started_at = (!cause.follows_pass).then(|| context.get_now());
+        Some(Scan { cause, next_key_id: KeyId::MIN, started_at })
     }
 
     /// Estimates the missing keys without an entry, from the suspended ones with the lowest IDs. A range
@@ -391,6 +396,7 @@ impl Reconciler {
 
     /// Examines one slice of the suspended keys, and queues at most a window of them.
     pub(super) fn continue_suspension_scan(&mut self, context: &mut Context) {
+        self.start_pass_for_returned_holder(context);
         let Some(mut scan) = self.suspensions.scan.take().or_else(|| self.start_scan(context))
         else {
             return;
