@@ -158,6 +158,11 @@ impl Reconciler {
         let is_awaited = self.range_pass.is_some()
             || is_link_behind
             || unsynchronized.iter().any(|peer| self.is_listing_expected(context, *peer, &last));
+        // R9: each tick would otherwise look up every stored key that no pull has reached.
+        let mut peers = context.links.get_cell_peers().iter();
+        if is_link_behind && !peers.any(|peer| self.has_covered(*peer, &key_ids[0])) {
+            return 1;
+        }
         let (needs_lookups, key_count) = (unsynchronized.len() > 1, key_ids.len());
         key_ids.retain(|key_id| {
             let has_task = self.has_task(key_id);
