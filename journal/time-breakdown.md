@@ -115,3 +115,25 @@ What follows:
 - A three-holder signature sends 165 to 175 KB, not the 117 that it needs, because the pools fill their surplus during the outage. Fewer bytes, and fewer wake-ups in series, come first.
 - A returning zone waits: its background threads use 6% of a core. So does a creation, for its slowest holder.
 - After a power loss, the machines are busy with the wrong protocol.
+
+## At ba1d1eef, after the pools', the returning nodes' and the SDK's changes
+
+One run on other machines with IFMA, whose hosts withheld 7% of the cores.
+
+| Phase | Limit | Half done | 90% | Last | Computing | Sending | Disk | Withheld | Waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| Create 60,000 keys | 1.6 s | 13.1 s | 13.1 s | 13.1 s | 25% | 22% | 2% | 4% | 48% |
+| Sign, all nodes up; median, and slowest 1% | 6.5 ms | 11 to 16 ms | | 45 to 67 ms | 8% | 25% | 5% | 7% | 55% |
+| Sign, a zone is cut off; the other 32 machines | 7.2 ms | 13 to 16 ms | | 51 to 101 ms | 16% | 29% | 3% | 8% | 44% |
+| The same at a constant 8,000/s | 7.2 ms | 25 to 33 ms | | 93 to 1,491 ms | 25% | 38% | 2% | 7% | 28% |
+| Rebuild a zone's 100,000 shares | 0.1 s | 0.86 s | 0.96 s | 0.97 s | | | | | |
+| That zone is ready; its 16 machines | 0.6 s | 1.83 s | 1.91 s | 1.95 s | 35% | 28% | 1% | 3% | 33% |
+| The 2 s after a power loss of all nodes | | | | 2.2 s for the backlog | 34% | 42% | 1% | 14% | 10% |
+
+| Late requests | Why |
+|---|---|
+| 12 at 4,000/s, beside the slow or cut zone | Each has a holder whose host withheld over a third of its cores |
+| 3,817 of 200,000 at 8,000/s | More work. Nodes 26 and 31 hold the two hottest ECDSA keys, and sign about 1,200/s each at 0.8 ms. With 0.66 cores of tunnels and 0.22 withheld, they have no idle time. A small excess then became a 99th percentile of 1.4 s for 6 s |
+| After the power loss: new requests for 1.5 s; none failed | For one second, 5,000 attempts per second still take the three-holder protocol |
+
+On node 26, no function has over 3.5% of the samples. The event loop takes 25%, the VOLEs 18%, the signing jobs 15% and the tunnel 14%.
