@@ -101,9 +101,8 @@ impl Client {
             if let Some(upload) = &upload {
                 self.check_upload_target(upload, &endpoint, &grouped[0], &[]).await?;
             }
-            endpoint
-                .send_request(encode_requests(&grouped, &build_first_hint(started, deadline)))
-                .await
+            let message = encode_requests(&grouped, &build_first_hint(started, deadline));
+            endpoint.send_upload(message, upload.as_deref()).await
         };
         let send_group = async {
             let results = send_body

@@ -13,10 +13,11 @@ use keymend_api::{INCARNATION_SERVER_NAME, connect_first};
 use keymend_crypto::identity::PublicKey;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::io::InspectReader;
 
 use crate::cluster::Cluster;
+use crate::dispatch::CHECK_INTERVAL;
 use crate::tls::{CONNECTOR, extract_public_key};
 use crate::{Error, Result};
 
@@ -33,6 +34,8 @@ pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const TIME_PER_BYTE: Duration = Duration::from_micros(20);
 /// Even a slow link carries several shorter bodies within the latency target.
 pub(crate) const LARGE_BODY_BYTES: u64 = 8 << 10;
+/// An upload that fills a link delays a probe by more than this.
+const IDLE_LINK_DELAY: Duration = Duration::from_millis(100);
 
 type BoxError = Box<dyn StdError + Send + Sync>;
 
@@ -61,6 +64,8 @@ struct Transfers {
     uploaded_at: Option<Instant>,
     /// The total length of the large request bodies whose streams are open.
     open_body_bytes: u64,
+    /// The running calls of [`Connection::wait_until_drained`].
+    draining_count: usize,
 }
 
 /// Counts a length in [`Transfers::open_body_bytes`] until it is dropped.
@@ -84,12 +89,22 @@ impl Drop for OpenBody<'_> {
     }
 }
 
+/// Counts in [`Transfers::draining_count`] until it is dropped.
+struct Drain<'a>(&'a Mutex<Transfers>);
+
+impl Drop for Drain<'_> {
+    fn drop(&mut self) {
+        self.0.lock().draining_count -= 1;
+    }
+}
+
 impl Transfers {
     /// Returns when all transfers count as stalled, or `None` if they do already.
     /// Any byte that was read after `start` is progress.
     fn get_stall_time(&self, start: Instant) -> Option<Instant> {
         let received_at = self.read_at.filter(|time| *time > start).max(self.received_at);
-        let stall_time = received_at.map(|time| time + STALL_TIMEOUT).max(self.uploaded_at);
+        let active_at = (self.draining_count > 0).then(Instant::now).or(received_at);
+        let stall_time = active_at.map(|time| time + STALL_TIMEOUT).max(self.uploaded_at);
         stall_time.filter(|time| Instant::now() < *time)
     }
 }
@@ -193,6 +208,28 @@ impl Connection {
             }
             driver.abort();
         });
+    }
+
+    /// Returns how long a probe or a handshake may take on a link that no upload fills.
+    pub(crate) fn get_idle_timeout(&self) -> Duration {
+        IDLE_LINK_DELAY + self.handshake_duration
+    }
+
+    /// Probes until no request body delays the answer, and returns whether one did. The connection
+    /// does not count as stalled meanwhile.
+    pub(crate) async fn wait_until_drained(&self) -> bool {
+        self.transfers.lock().draining_count += 1;
+        let (_drain, mut was_delayed) = (Drain(&self.transfers), false);
+        loop {
+            // A probe would overtake the part of a body that is not yet in the socket's buffer.
+            sleep(CHECK_INTERVAL).await;
+            let started = Instant::now();
+            let result = self.send_request(HttpRequest::from_path("/livez")).await;
+            if result.is_err() || started.elapsed() < self.get_idle_timeout() {
+                return was_delayed;
+            }
+            was_delayed = true;
+        }
     }
 
     /// Sends `request` and reads the whole response. Dropping the future resets the stream.

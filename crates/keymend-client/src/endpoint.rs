@@ -8,8 +8,9 @@ use std::future::pending;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use keymend_api::WARM_UP_HEADER;
 use keymend_types::NodeId;
 use keymend_types::cluster::ClusterState;
@@ -23,6 +24,7 @@ use crate::cluster::Cluster;
 use crate::connection::{Connection, HttpRequest, HttpResponse, STALL_TIMEOUT};
 use crate::dial_gate::DialGate;
 use crate::routing::RESPONSE_TIME_STEP;
+use crate::upload::Upload;
 use crate::{Error, Result};
 
 /// A node that has not answered a probe for this long, plus 2 round trips, is silent.
@@ -338,8 +340,23 @@ impl Endpoint {
         self: &Arc<Self>,
         request: HttpRequest,
     ) -> Result<HttpResponse> {
+        self.send_upload(request, None).await
+    }
+
+    /// Like [`Self::send_request`], and follows the progress of the request's `upload`.
+    pub(crate) async fn send_upload(
+        self: &Arc<Self>,
+        request: HttpRequest,
+        upload: Option<&Upload>,
+    ) -> Result<HttpResponse> {
         let started = Instant::now();
-        let result = self.wait_for_connection().await?.send_request(request).await;
+        let connection = self.wait_for_connection().await?;
+        let progress = upload.map(|upload| upload.watch_progress(&connection).boxed());
+        let result = tokio::select! {
+            biased;
+            result = connection.send_request(request) => result,
+            Some(never) = OptionFuture::from(progress) => match never {},
+        };
         let mut health = self.health.lock();
         match &result {
             Ok(response) => health.record_response(response, started.elapsed()),
@@ -642,7 +659,7 @@ mod tests {
     async fn redials_later_while_its_own_timers_are_late() {
         for (lag_ms, expected_ms) in [(0, 300), (100, 1200)] {
             let (start, mut redial) = (Instant::now(), Box::pin(wait_for_redial()));
-            assert!(futures_util::FutureExt::now_or_never(&mut redial).is_none());
+            assert!((&mut redial).now_or_never().is_none());
             tokio::time::advance(REDIAL_INTERVAL + Duration::from_millis(lag_ms)).await;
             redial.await;
             assert_eq!(start.elapsed().as_millis(), expected_ms);

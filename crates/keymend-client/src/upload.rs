@@ -1,9 +1,10 @@
 //! Large request bodies (S5). A probe waits behind one, and a hedge would share the client's link
 //! with it. So its node is probed before the upload, and gets no hedge during it.
 
+use std::convert::Infallible;
 use std::future::{pending, ready};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -13,13 +14,15 @@ use keymend_types::api::{Operation, Request};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::{LARGE_BODY_BYTES, STALL_TIMEOUT, TIME_PER_BYTE};
+use crate::connection::{Connection, LARGE_BODY_BYTES, STALL_TIMEOUT, TIME_PER_BYTE};
 use crate::dispatch::CHECK_INTERVAL;
 use crate::endpoint::{Endpoint, Reachability};
 use crate::{Client, Result};
 
-/// A probe takes longer than this on a link that an upload fills.
-const IDLE_LINK_TIMEOUT: Duration = Duration::from_millis(100);
+/// The assumed rate of a link, unless a higher one was measured.
+const MIN_BYTES_PER_SECOND: f64 = TIME_PER_BYTE.as_secs_f64().recip();
+/// The time that a node gets for its response after a slow upload.
+const RESPONSE_DURATION: Duration = Duration::from_millis(500);
 
 /// The large bodies on a client's link.
 #[derive(Default)]
@@ -35,11 +38,16 @@ pub(crate) struct UploadTraffic {
 pub(crate) struct Upload {
     traffic: Arc<Mutex<UploadTraffic>>,
     body_bytes: u64,
+    started_at: Instant,
     earlier_delivered_bytes: u64,
     /// The highest `in_flight_bytes` seen. A body that has arrived has delayed this one too.
     peak_bytes: AtomicU64,
     is_target_confirmed: AtomicBool,
     next_link_check_at: Mutex<Instant>,
+    /// [`Connection::get_idle_timeout`] from before the upload.
+    idle_timeout: OnceLock<Duration>,
+    /// The duration that probes behind the body have shown. It is unbounded until one is prompt.
+    observed_duration: Mutex<Duration>,
 }
 
 impl Upload {
@@ -53,8 +61,21 @@ impl Upload {
         let UploadTraffic { in_flight_bytes, bytes_per_second, .. } = *self.traffic.lock();
         let peak_bytes =
             self.peak_bytes.fetch_max(in_flight_bytes, Ordering::Relaxed).max(in_flight_bytes);
-        let rate = bytes_per_second.max(TIME_PER_BYTE.as_secs_f64().recip());
-        Duration::from_secs_f64(peak_bytes as f64 / rate)
+        let rate = bytes_per_second.max(MIN_BYTES_PER_SECOND);
+        Duration::from_secs_f64(peak_bytes as f64 / rate).max(*self.observed_duration.lock())
+    }
+
+    /// Runs while the body is sent on `connection`. A link that is not known to be fast can be slower
+    /// than any estimate, so it is measured.
+    pub(crate) async fn watch_progress(&self, connection: &Connection) -> Infallible {
+        self.idle_timeout.get_or_init(|| connection.get_idle_timeout());
+        if self.traffic.lock().bytes_per_second < MIN_BYTES_PER_SECOND {
+            *self.observed_duration.lock() = Duration::MAX;
+            let was_delayed = connection.wait_until_drained().await;
+            *self.observed_duration.lock() =
+                (self.started_at.elapsed() + RESPONSE_DURATION) * was_delayed.into();
+        }
+        pending().await
     }
 
     /// Records that the body's item `request` has succeeded after `latency`.
@@ -85,7 +106,10 @@ impl Client {
                 earlier_delivered_bytes: traffic.delivered_bytes,
                 peak_bytes: traffic.in_flight_bytes.into(),
                 is_target_confirmed: false.into(),
+                started_at: Instant::now(),
                 next_link_check_at: Instant::now().into(),
+                idle_timeout: OnceLock::new(),
+                observed_duration: Mutex::default(),
             })
         })
     }
@@ -99,18 +123,17 @@ impl Client {
         request: &Request,
     ) {
         let (mut next_check_at, now) = (upload.next_link_check_at.lock(), Instant::now());
-        if now < *next_check_at || !upload.is_target_confirmed() {
-            return;
-        }
+        let is_due = now >= *next_check_at && upload.is_target_confirmed();
+        let Some(&idle_timeout) = upload.idle_timeout.get().filter(|_| is_due) else { return };
         *next_check_at = now + STALL_TIMEOUT;
         let probes = probe_endpoints(self.list_other_holders(endpoint, request, &[]));
         let (upload, endpoint) = (Arc::downgrade(upload), endpoint.clone());
         tokio::spawn(async move {
-            if timeout(IDLE_LINK_TIMEOUT, probes).await != Ok(true) {
+            if timeout(idle_timeout, probes).await != Ok(true) {
                 return;
             }
             // On an idle link, a working node answers its next redial.
-            let end = Instant::now() + STALL_TIMEOUT / 2;
+            let end = Instant::now() + STALL_TIMEOUT / 2 + idle_timeout;
             while endpoint.check_reachability(CHECK_INTERVAL) == Reachability::Unreachable
                 && let Some(upload) = upload.upgrade()
             {

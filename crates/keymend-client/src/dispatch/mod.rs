@@ -395,13 +395,14 @@ impl<'a> Dispatch<'a> {
         let (client, requests) = (self.client, std::slice::from_ref(request));
         let upload = client.register_upload(requests);
         // After a backoff, even a node that answers probes late gets the body.
-        let check = upload.clone().filter(|_| !self.retries.has_delayed());
-        let check = check.map(|upload| (upload, self.tried.clone()));
+        let tried = (upload.is_some() && !self.retries.has_delayed()).then(|| self.tried.clone());
+        let body = upload.clone();
         let result = async move {
-            if let Some((upload, tried)) = check {
-                client.check_upload_target(&upload, &endpoint, request, &tried).boxed().await?;
+            if let Some((upload, tried)) = body.as_ref().zip(tried) {
+                client.check_upload_target(upload, &endpoint, request, &tried).boxed().await?;
             }
-            let response = endpoint.send_request(encode_requests(requests, &hint)).await?;
+            let message = encode_requests(requests, &hint);
+            let response = endpoint.send_upload(message, body.as_deref()).await?;
             decode_results(requests, &response)?.swap_remove(0)
         };
         self.track_attempt(OpenAttempt { node, started: now, cause, upload }, result);

@@ -56,10 +56,14 @@ impl HedgeTimer {
         usual: Duration,
         fallback: Option<&Route>,
     ) -> (Hedge, Cause) {
+        let response_delay = nodes.iter().map(Prediction::get_delay).min().unwrap_or_default();
+        let fallback_delay = fallback.map_or(Duration::ZERO, |route| route.delay);
+        // A hedge would have this delay too, as in the queue of the client's own link.
+        let common_delay = response_delay.min(fallback_delay);
         let attempts = OpenAttempts {
-            response_delay: nodes.iter().map(Prediction::get_delay).min().unwrap_or_default(),
-            fallback_delay: fallback.map_or(Duration::ZERO, |route| route.delay),
-            overdue: elapsed.saturating_sub(usual * self.batch_factor),
+            response_delay,
+            fallback_delay,
+            overdue: elapsed.saturating_sub(usual * self.batch_factor + common_delay),
             batch_factor: self.batch_factor,
         };
         let time = CallTime { age, latency_target: self.latency_target };

@@ -393,44 +393,37 @@ async fn large_messages_are_on_time_beside_two_paused_holders() {
     }
 }
 
-mod known_issues {
-    use super::*;
+/// S5: bodies of up to 8 KiB count as no upload, but together they delay the probes of every holder.
+#[tokio::test(start_paused = true)]
+async fn concurrent_short_messages_on_a_slow_link_are_uploaded_once() {
+    assert!(
+        are_calls_uploaded_once(&[7; 4 << 10], 48).await,
+        "many short messages are hedged during their upload"
+    );
+}
 
-    /// S5: bodies of up to 8 KiB count as no upload. That includes the retries of batch items.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: many short messages are hedged during their upload")]
-    async fn concurrent_short_messages_on_a_slow_link_are_uploaded_once() {
-        assert!(
-            are_calls_uploaded_once(&[7; 4 << 10], 48).await,
-            "known issue: many short messages are hedged during their upload"
-        );
-    }
+/// S5: a long round trip must not look like a link that the upload fills.
+#[tokio::test(start_paused = true)]
+async fn distant_client_hedges_if_its_holder_falls_silent_during_an_upload() {
+    let latency = measure_interrupted_upload(Some(Duration::from_millis(150))).await;
+    assert!(
+        latency < Duration::from_secs(4),
+        "a distant client waits for a silent holder: {latency:?}"
+    );
+}
 
-    /// S5: a long round trip looks like a link that the upload fills.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: a distant client waits for a silent holder")]
-    async fn distant_client_hedges_if_its_holder_falls_silent_during_an_upload() {
-        let latency = measure_interrupted_upload(Some(Duration::from_millis(150))).await;
-        assert!(
-            latency < Duration::from_secs(4),
-            "known issue: a distant client waits for a silent holder: {latency:?}"
-        );
-    }
-
-    /// S5: each connection carries 20 KB/s, so the upload needs 2.5 s.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: a very slow upload is hedged")]
-    async fn large_message_on_a_very_slow_link_is_uploaded_once() {
-        static MESSAGE: [u8; 24 << 10] = [7; 24 << 10];
-        let cluster = MockCluster::start().await;
-        let total_bytes = limit_rate(&cluster, 200, Duration::from_millis(10), true).await;
-        let client = cluster.create_client();
-        assert_eq!(client.connect_all().await, []);
-        let client = client.with_timeout(Duration::from_secs(4));
-        let is_signed = client.sign(cluster.build_arguments(1, &MESSAGE).0).await.is_ok();
-        assert!(
-            is_signed && total_bytes.load(Ordering::Relaxed) < 3 * MESSAGE.len(),
-            "known issue: a very slow upload is hedged: total_bytes {total_bytes:?}"
-        );
-    }
+/// S5: each connection carries 20 KB/s, so the upload needs 2.5 s.
+#[tokio::test(start_paused = true)]
+async fn large_message_on_a_very_slow_link_is_uploaded_once() {
+    static MESSAGE: [u8; 24 << 10] = [7; 24 << 10];
+    let cluster = MockCluster::start().await;
+    let total_bytes = limit_rate(&cluster, 200, Duration::from_millis(10), true).await;
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    let client = client.with_timeout(Duration::from_secs(4));
+    let is_signed = client.sign(cluster.build_arguments(1, &MESSAGE).0).await.is_ok();
+    assert!(
+        is_signed && total_bytes.load(Ordering::Relaxed) < 3 * MESSAGE.len(),
+        "a very slow upload is hedged: total_bytes {total_bytes:?}"
+    );
 }
