@@ -28,12 +28,14 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A slower batch shows a queue. Longer queues add no throughput, and make nodes look unreachable.
 const TARGET_BATCH_DURATION: Duration = Duration::from_millis(1500);
-/// While batches take less than the target divided by this, each round multiplies the window by it.
-const FAST_GROWTH_FACTOR: u32 = 3;
+/// The most by which one round of batches multiplies the window.
+const MAX_GROWTH_FACTOR: f64 = 8.0;
+/// The same for a round of slow batches. One stall of a holder makes every batch in flight slow.
+const REDUCTION_FACTOR: f64 = 0.5;
 
 /// The number of batches in flight. It follows their duration, so it finds the cluster's capacity.
 struct Window {
-    batch_count: usize,
+    size: f64,
     max_batch_count: usize,
     /// Shows how much of a duration is distance instead of queueing.
     min_duration: Duration,
@@ -41,16 +43,20 @@ struct Window {
 
 impl Window {
     fn new(max_batch_count: usize) -> Self {
-        Self { batch_count: 1, max_batch_count, min_duration: Duration::MAX }
+        Self { size: 1.0, max_batch_count, min_duration: Duration::MAX }
+    }
+
+    fn get_batch_count(&self) -> usize {
+        self.size as usize
     }
 
     fn record_duration(&mut self, duration: Duration) {
         self.min_duration = self.min_duration.min(duration);
-        let is_queued = duration > TARGET_BATCH_DURATION.max(self.min_duration * 3 / 2);
-        let is_fast = duration * FAST_GROWTH_FACTOR < TARGET_BATCH_DURATION;
-        let growth = if is_fast { FAST_GROWTH_FACTOR as usize - 1 } else { 1 };
-        let batch_count = if is_queued { self.batch_count - 1 } else { self.batch_count + growth };
-        self.batch_count = batch_count.clamp(1, self.max_batch_count);
+        let factor = match duration > TARGET_BATCH_DURATION.max(self.min_duration * 3 / 2) {
+            true => REDUCTION_FACTOR,
+            false => TARGET_BATCH_DURATION.div_duration_f64(duration).clamp(2.0, MAX_GROWTH_FACTOR),
+        };
+        self.size = (self.size + factor - 1.0).clamp(1.0, self.max_batch_count as f64);
     }
 }
 
@@ -111,7 +117,7 @@ impl Client {
         loop {
             // After an error, the batches in flight still finish, so that their keys are reported.
             while first_error.is_none()
-                && tasks.len() < window.batch_count
+                && tasks.len() < window.get_batch_count()
                 && let Some((scheme, count, cell_id)) = batches.next()
             {
                 let (batch, start) =
@@ -226,11 +232,23 @@ mod tests {
             let mut window = Window::new(32);
             for _ in 0..100 {
                 window.record_duration(Duration::from_millis(
-                    delay_ms + 100 * window.batch_count as u64,
+                    delay_ms + 100 * window.get_batch_count() as u64,
                 ));
             }
-            assert!(expected.contains(&window.batch_count), "{}", window.batch_count);
+            assert!(expected.contains(&window.get_batch_count()), "{}", window.get_batch_count());
         }
+    }
+
+    #[test]
+    fn window_opens_within_two_rounds_and_one_stall_only_halves_it() {
+        let mut window = Window::new(24);
+        let batch_counts = [250, 375, 2000, 700].map(|duration_ms| {
+            for _ in 0..window.get_batch_count() {
+                window.record_duration(Duration::from_millis(duration_ms));
+            }
+            window.get_batch_count()
+        });
+        assert_eq!(batch_counts, [6, 24, 12, 24]);
     }
 
     #[test]

@@ -84,8 +84,8 @@ const MIN_REQUEST_WINDOW: usize = 16;
 /// ends before it would be repeated, and a signing request behind them before it is refused.
 const SETTLEMENT_TARGET: Duration = Duration::from_millis(1200);
 
-/// The batching interval per cell peer, so that a node sends at most 1,250 small packets per second.
-const BATCHING_INTERVAL_PER_PEER: Duration = Duration::from_micros(800);
+/// The batching interval per cell peer, so that a node sends at most 2,000 small packets per second.
+const BATCHING_INTERVAL_PER_PEER: Duration = Duration::from_micros(500);
 /// The coordinated dealings, besides the first, from which the whole interval applies. A lower count
 /// would sustain itself at ordinary rates, because each dealing stays open for about 10 intervals.
 const BATCHED_DEALING_COUNT: usize = 24;
@@ -253,9 +253,7 @@ impl Lifecycle {
     /// A dealing has 72 frames on 20 links. In a large cell each would have a packet of its own, which
     /// costs more than its arithmetic. With many open dealings, only the throughput matters.
     pub(crate) fn get_batching_interval(&self, context: &Context) -> Duration {
-        let open_count = self.dealings.coordinated.len()
-            + self.dealings.waiting.len()
-            + self.settlements.count_sessions();
+        let open_count = self.dealings.coordinated.len() + self.settlements.count_sessions();
         let max_interval = BATCHING_INTERVAL_PER_PEER * context.links.get_cell_peers().len() as u32;
         let further_count = open_count.saturating_sub(1).min(BATCHED_DEALING_COUNT);
         max_interval * further_count as u32 / BATCHED_DEALING_COUNT as u32

@@ -105,7 +105,7 @@ fn round_requests_no_large_page_for_scattered_rows() {
 fn only_many_open_creations_have_a_long_batching_interval() {
     let mut cluster = Cluster::with_node_count(12);
     let layout = cluster.get_cluster_state().get_newest_layout().cloned().unwrap();
-    for (creation_count, expected_us) in [(1, 0), (100, 8800)] {
+    for (creation_count, expected_us) in [(1, 0), (100, 5500)] {
         let requests = std::iter::repeat_with(|| cluster.create_key_request(Scheme::Ed25519));
         let requests =
             requests.filter(|request| layout.is_holder(request.derive_seed(), NodeId(1)));
