@@ -493,23 +493,35 @@ fn pools_grow_during_an_outage() {
 /// R9: at 500 signatures/s, each holder uses 1,000 VOLEs/s.
 #[test]
 fn pools_of_a_hot_key_stop_growing_at_one_second_of_their_use() {
-    check_final_pool_size(500);
+    check_final_pool_size(500, 4000);
+}
+
+/// R9: an outage begins with a backlog, to which faster growth would add.
+#[test]
+fn pools_of_a_hot_key_grow_by_a_tenth_of_their_use() {
+    let mut fixture = start_compact_holders();
+    sign_steadily(&mut fixture, 300, SECOND / 500);
+    let vole_count = count_voles_of_1000_signatures(&mut fixture, 500);
+    assert!((6300..=6900).contains(&vole_count), "{vole_count} VOLEs for 1,000 signatures");
+}
+
+fn count_voles_of_1000_signatures(fixture: &mut Fixture, rate: u32) -> usize {
+    fixture.take_messages();
+    sign_steadily(fixture, 1000, SECOND / rate);
+    let messages = fixture.take_messages();
+    messages.iter().filter_map(get_refill).map(|refill| refill.requests.len()).sum()
 }
 
 #[test]
 fn other_pools_stop_growing_at_five_seconds_of_their_use() {
-    check_final_pool_size(100);
+    check_final_pool_size(100, 1500);
 }
 
 /// Requires that 3 holders who sign `rate` times per second keep their pools at about 500 VOLEs.
-fn check_final_pool_size(rate: u32) {
+fn check_final_pool_size(rate: u32, initial_signature_count: usize) {
     let mut fixture = start_compact_holders();
-    sign_steadily(&mut fixture, 1500, SECOND / rate);
-    fixture.take_messages();
-    sign_steadily(&mut fixture, 1000, SECOND / rate);
-    let messages = fixture.take_messages();
-    let vole_count: usize =
-        messages.iter().filter_map(get_refill).map(|refill| refill.requests.len()).sum();
+    sign_steadily(&mut fixture, initial_signature_count, SECOND / rate);
+    let vole_count = count_voles_of_1000_signatures(&mut fixture, rate);
     assert!((5800..=6200).contains(&vole_count), "{vole_count} VOLEs for 1,000 signatures");
     let count = count_pooled_signatures(&mut fixture);
     assert!((450..=600).contains(&count), "{count} pooled signatures");

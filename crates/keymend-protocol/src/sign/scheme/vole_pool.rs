@@ -38,13 +38,12 @@ const SURPLUS_TIME: Duration = Duration::from_secs(10);
 /// The credit that one VOLE of a surplus costs. Each attempt for a common key earns 1, so the 20 pools
 /// of 5 holders take a tenth of a VOLE per signature, and fill within about the lifetime of a setup.
 const VOLE_CREDIT: usize = 200;
-/// The credit that a used VOLE earns besides its replacement, so a pool in use grows by half of that use.
-const GROWTH_CREDIT: usize = VOLE_CREDIT / 2;
-/// That growth adds half to the traffic of an outage, so it ends once the pool lasts for this long.
-const GROWTH_TARGET: Duration = Duration::from_secs(5);
+/// The credit that a used VOLE earns besides its replacement, until the pool lasts for the duration.
+/// So a pool in use grows by half of that use, and adds as much to the traffic of an outage.
+const GROWTH: (usize, Duration) = (VOLE_CREDIT / 2, Duration::from_secs(5));
 /// R9: the same on a node that uses over [`BUSY_NODE_RATE`] VOLEs per second. Such nodes limit the
-/// cluster's capacity. It outlasts a refill on a machine whose host withholds its cores.
-const BUSY_GROWTH_TARGET: Duration = Duration::from_secs(1);
+/// cluster's capacity. That surplus outlasts a refill on a machine whose host withholds its cores.
+const BUSY_GROWTH: (usize, Duration) = (VOLE_CREDIT / 10, Duration::from_secs(1));
 const BUSY_NODE_RATE: u32 = 512;
 /// Limits the VOLEs of a surplus in transit, and those that unused credit pays for.
 const MAX_SURPLUS_WINDOW: usize = 64;
@@ -112,9 +111,9 @@ impl VolePool {
     ) -> Option<ReceiverVole> {
         self.usage.record_events(now, 1);
         self.consumed_count += 1;
-        let target = if node_rate > BUSY_NODE_RATE { BUSY_GROWTH_TARGET } else { GROWTH_TARGET };
+        let (credit, target) = if node_rate > BUSY_NODE_RATE { BUSY_GROWTH } else { GROWTH };
         let is_growing = self.receiver_halves.len() < self.usage.estimate_count(now, target);
-        self.add_credit(VOLE_CREDIT + GROWTH_CREDIT * usize::from(is_growing));
+        self.add_credit(VOLE_CREDIT + credit * usize::from(is_growing));
         let half = self.receiver_halves.take_oldest();
         self.waiters.extend(half.is_none().then_some((now, session_id)));
         half
