@@ -161,18 +161,36 @@ fn keeps_signing_on_saturated_links() {
     }
 }
 
+/// The window first takes the longer round trip for a queue.
+#[test]
+fn longer_round_trip_causes_no_refusal_for_a_busy_key() {
+    for (scheme, holder_count, round_trip_ms) in [
+        (Scheme::Ed25519, 5, 100),
+        (Scheme::Ed25519, 5, 60),
+        (Scheme::Ed25519, 3, 140),
+        (Scheme::EcdsaSecp256k1, 5, 100),
+    ] {
+        let mut fixture = create_fixture(scheme, holder_count);
+        let interval = Duration::from_millis(1);
+        assert_eq!(count_failures(&mut fixture, 200, interval), 0);
+        set_round_trips(&mut fixture, Duration::from_millis(round_trip_ms));
+        let count = count_failures(&mut fixture, 4000, interval);
+        assert_eq!(count, 0, "{scheme} with {holder_count} holders at {round_trip_ms} ms");
+    }
+}
+
 mod known_issues {
     use super::*;
 
-    /// The window takes the longer round trip for a queue, for as long as the key is busy.
+    /// The window shrinks by less than a third, which does not show that it has no effect on the delay.
     #[test]
     #[should_panic(expected = "known issue: the window stays small after the round trip rises")]
-    fn longer_round_trip_causes_no_refusal_for_a_busy_key() {
+    fn slightly_longer_round_trip_causes_no_refusal_for_a_busy_key() {
         let mut fixture = create_fixture(Scheme::Ed25519, 5);
         let interval = Duration::from_millis(1);
         assert_eq!(count_failures(&mut fixture, 200, interval), 0);
-        set_round_trips(&mut fixture, Duration::from_millis(100));
-        let count = count_failures(&mut fixture, 4000, interval);
+        set_round_trips(&mut fixture, Duration::from_millis(54));
+        let count = count_failures(&mut fixture, 8000, interval);
         assert_eq!(count, 0, "known issue: the window stays small after the round trip rises");
     }
 }

@@ -363,7 +363,11 @@ impl AdmissionController {
         delay: Duration,
         hidden_delay: Duration,
     ) {
-        self.record_session_delay(slot, delay);
+        let queueing = match slot.is_batch {
+            true => delay,
+            false => self.get_window(slot).measure_queueing(now, delay, slot.used_counts[1][0]),
+        };
+        self.record_session_delay(slot, queueing);
         self.get_window(slot).record_success(delay);
         if slot.is_bulk {
             let delay = delay + hidden_delay * self.shares.has_single_requests(now).into();

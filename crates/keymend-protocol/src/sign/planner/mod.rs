@@ -6,6 +6,7 @@
 
 mod admission;
 mod attempt;
+mod base_delay;
 mod controller;
 mod coordinator;
 mod decision;

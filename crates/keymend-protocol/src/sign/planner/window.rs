@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use super::Protocol;
+use super::base_delay::BaseDelay;
+use crate::Instant;
 use crate::sign::Method;
 
 /// A smaller window tolerates a longer delay, in inverse proportion to its size. A delay can have
@@ -47,6 +49,8 @@ pub(super) struct Window {
     max_round_trip: Duration,
     /// How far the recent successful sessions exceeded their round trips. Follows a shorter delay at once.
     session_delay: Duration,
+    /// The part of that which `means` exclude.
+    base_delay: BaseDelay,
 }
 
 impl Window {
@@ -66,6 +70,7 @@ impl Window {
             round_trip,
             max_round_trip: latency_target * 2 / method.get_delay_count(),
             session_delay: Duration::ZERO,
+            base_delay: BaseDelay::default(),
         };
         window.update_size();
         window
@@ -137,7 +142,20 @@ impl Window {
 
     pub(super) fn record_success(&mut self, delay: Duration) {
         let mean = self.means.map_or(delay, |(mean, _)| Duration::from_secs_f32(mean));
-        self.session_delay = delay.min(mean);
+        self.session_delay = delay.min(mean + self.base_delay.get_delay());
+    }
+
+    /// Returns the part of a successful session's `delay` that this window's sessions may have caused.
+    /// `slot_count` slots were in use at its start.
+    pub(super) fn measure_queueing(
+        &mut self,
+        now: Instant,
+        delay: Duration,
+        slot_count: usize,
+    ) -> Duration {
+        let limits = [self.target, self.latency_target / 2];
+        self.base_delay.record_session(now, (delay, slot_count), limits);
+        delay - self.base_delay.get_delay()
     }
 
     /// Takes `slot_count` slots. Returns the used slots, and how many can be used at the present size.
