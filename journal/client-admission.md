@@ -66,6 +66,9 @@ Neither was kept.
 The simulator shows no fault of the windows beside pauses of 100 ms at half of the capacity: the maximum is 168 ms. But coordinators repeated 124 attempts with the same three signers, each behind its first
 one, and on 48 machines such repeats added a fifth to the sessions of a starved holder. A hedge now waits while a signer of that open attempt answers late, which leaves 25. The maximum is 159 ms.
 
+The SDK added duplicates of its own: it hedged a holder whose answers were 60 ms late, although the other coordinator needs that holder too. Without another quorum, it now does so only after 100 ms without any answer,
+which still covers a failed path between the client and that holder.
+
 With one of the three paused two thirds of the time, every session takes over 150 ms, the window shrinks, and 456 of 2,000 calls were late or refused beside idle CPU time. Like a longer round trip, that is a delay which the window takes for a queue.
 
 Past the capacity, on 3 real holders with one busy core each, at 2,000/s:
@@ -78,3 +81,12 @@ Past the capacity, on 3 real holders with one busy core each, at 2,000/s:
 | Two thirds of the delay target, and less tolerance for small windows | 10,955 | 197 | No: [a lower tolerance](signing-planner.md) refuses requests on idle nodes with slow jobs |
 
 The p99 of 5 s in the first seconds of such an overload is the wait of those 8,192 calls, which a burst needs.
+
+## A delay that is no queue
+
+A window that takes a constant delay `d` for a queue admits `2.1 s / d²` FROST requests per second and coordinator: 210 at 100 ms. Letting the measured round trip rise sooner was not built: heartbeats follow a change only after seconds,
+and would also count the queue on a saturated link. Instead, `planner/base_delay.rs` compares the sessions of one second. If the slots in use have fallen by a third and the delay by less than an eighth, the window no longer counts that delay, up to 150 ms.
+
+At 1,000 requests/s, rises of 60, 100 and 140 ms now cause no refusal. The first version needed a fall to half, and refused 1,231 of 4,000 at 60 ms. A rise of 54 ms still causes refusals, because the window shrinks too little to show anything.
+An active probe of a smaller window would cover that. The saturated holders of the table above are unaffected: 9,009, 9,507 and 10,145 on time, with medians of 195, 190 and 181 ms.
+This adds a rule to the planner, as does the wait of a repeated attempt. None was deleted, and the rules were not disabled in turn again.

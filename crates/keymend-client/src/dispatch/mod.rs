@@ -261,6 +261,13 @@ impl<'a> Dispatch<'a> {
         if let Hedge::Wait(wait) = hedge {
             return wait;
         }
+        // S6: a hedge avoids only the path to a holder that every quorum needs, and that path works.
+        let max_age = self.client.latency_target / 3;
+        let has_answer = nodes.iter().any(|node| node.has_answered && node.answer_age < max_age);
+        let cause = match cause {
+            Cause::Silence if has_answer && !self.has_other_quorum(now) => Cause::Slowness,
+            cause => cause,
+        };
         let silent = (self.in_flight.iter().zip(nodes))
             .filter(|(_, node)| cause == Cause::Silence || node.get_delay() >= RESPONSE_TIME_STEP);
         self.silent_nodes = silent.map(|(open, _)| open.node.0.node_id).collect();

@@ -271,6 +271,31 @@ async fn refuses_at_once_while_a_sustained_overload_lasts() {
     assert!(matches!(measure_refusal(&client, 0).await, (2000.., 3750)));
 }
 
+/// S6: another coordinator needs the paused one too, unless only the client's path to it has failed.
+#[tokio::test(start_paused = true)]
+async fn hedges_a_needed_holder_only_after_a_long_silence() {
+    for (stopped_count, pause_ms, expected) in [(0, 95, true), (2, 95, false), (2, 140, true)] {
+        let mut cluster = MockCluster::start().await;
+        let (arguments, holders) = cluster.build_arguments(1, b"");
+        for holder in &holders[..stopped_count] {
+            cluster.stop_node(*holder).await;
+        }
+        let client = cluster.create_client();
+        client.connect_all().await;
+        let shared = Arc::downgrade(&cluster.shared);
+        cluster.set_script(move |index, _, response| {
+            if index > 0 {
+                return Reply::Answer(response);
+            }
+            let shared = shared.upgrade().unwrap();
+            shared.set_paused(vec![shared.log.lock()[0].0]);
+            Reply::Stall
+        });
+        let result = tokio::time::timeout(Duration::from_millis(pause_ms), client.sign(arguments));
+        assert_eq!(result.await.is_ok(), expected, "{stopped_count} stopped, {pause_ms} ms");
+    }
+}
+
 /// S6: another node would forward to the same 3 holders.
 #[tokio::test(start_paused = true)]
 async fn retries_an_overloaded_key_only_at_its_holders() {
