@@ -58,6 +58,9 @@ pub(super) fn check_log_generation(path: &Path) -> Result<()> {
 
 /// Fails if a program such as `sqlite3` has replayed an older log over the main file.
 pub(super) fn check_merged_generation(connection: &Connection) -> Result<()> {
+    if !connection.table_exists(None, "checkpoint")? {
+        return Ok(());
+    }
     let query = "SELECT state.generation, checkpoint.generation FROM state, checkpoint";
     let (generation, checkpoint_generation) =
         connection.query_row(query, [], |row| <(i64, i64)>::try_from(row))?;
@@ -68,6 +71,14 @@ pub(super) fn check_merged_generation(connection: &Connection) -> Result<()> {
          copy the ledger again"
     );
     Ok(())
+}
+
+/// Adds the table `checkpoint`, which is optional in format 2, if it is missing.
+///
+/// It has its own page, which no commit between two checkpoints writes.
+pub(super) fn create_checkpoint_table(connection: &Connection) -> Result<()> {
+    Ok(connection
+        .execute_batch("CREATE TABLE IF NOT EXISTS checkpoint AS SELECT generation FROM state")?)
 }
 
 pub(super) fn is_log_full(connection: &Connection) -> Result<bool> {

@@ -2,6 +2,7 @@
 BEGIN EXCLUSIVE;
 
 -- This fails if the ledger lacks its write-ahead log, or has been merged with an older one.
+CREATE TABLE IF NOT EXISTS checkpoint AS SELECT generation FROM state;
 CREATE TEMP TABLE precondition (is_complete CHECK (is_complete));
 INSERT INTO precondition SELECT is_complete AND state.generation >= checkpoint.generation FROM state, checkpoint;
 

@@ -112,6 +112,7 @@ impl Ledger {
                 connection.execute_batch(include_str!("upgrade-2.sql"))?;
                 queue::add_legacy_identities(&connection)?;
             }
+            checkpoint::create_checkpoint_table(&connection)?;
             let versions = RuleVersions::register(&connection, &rules, format == 1)?;
             // A recovered commit may exist only in the page cache. The checkpoint syncs it, before a
             // retry is answered from it.

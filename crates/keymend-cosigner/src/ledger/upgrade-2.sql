@@ -6,10 +6,6 @@
 CREATE TABLE state (is_complete INTEGER NOT NULL, generation INTEGER NOT NULL) STRICT;
 INSERT INTO state VALUES (1, CAST(unixepoch('subsec') * 1000000 AS INTEGER));
 
--- The generation at the last checkpoint. It has its own page, which no commit between two checkpoints writes.
-CREATE TABLE checkpoint (generation INTEGER NOT NULL) STRICT;
-INSERT INTO checkpoint SELECT generation FROM state;
-
 -- Each rule with the keys and recipients that it had. `coverage` is JSON, or NULL if they are unknown.
 CREATE TABLE rule_versions (
     version_id INTEGER PRIMARY KEY AUTOINCREMENT,

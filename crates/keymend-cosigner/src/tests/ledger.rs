@@ -442,6 +442,17 @@ fn execute_statements(path: &Path, statements: &str) {
 }
 
 #[test]
+fn ledger_without_the_checkpoint_table_keeps_its_amounts() {
+    let mut ledger = TestLedger::create(&format_rules());
+    assert_eq!(ledger.request_transfer(0, 10, START_MS), "ok");
+    let TestLedger { ledger, directory } = ledger;
+    ledger.close_file().unwrap();
+    execute_statements(&directory.path().join("ledger"), "DROP TABLE checkpoint");
+    let mut ledger = TestLedger::open(directory, &format_rules(), START_MS);
+    assert_eq!(ledger.request_transfer(1, 1, START_MS), "denied");
+}
+
+#[test]
 fn log_from_before_a_rollback_is_refused() {
     let roll_back_and_upgrade = |TestLedger { ledger, directory }| {
         ledger.close_file().unwrap();
