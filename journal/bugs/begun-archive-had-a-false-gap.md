@@ -4,8 +4,6 @@
 
 **Cause.** Such an archive looks like a copy that has lost its index.
 
-**Fix.** `archive.json` now says that the archive has had an index from its start. An export gives an index to an archive without that mark and without a segment.
+**Open.** A fix gave an index to an archive of that release without segments. It [hid a real gap](export-hid-the-gap-of-an-empty-copy.md), which is worse, and was undone. A complete export ends the false gap.
 
-**Cost.** An archive of 0.2.0-alpha.4 that has lost its index and every segment is taken for an empty one by the next export. A complete export did that before.
-
-**Test.** `archive_that_the_previous_release_only_began_has_no_gap`.
+**Test.** `archive_that_the_previous_release_only_began_has_no_gap` is expected to fail.

@@ -1,6 +1,6 @@
 # Open: what a model tester found after a361c476 and fe646d12
 
-Two [orders of the gateway](nonce-of-a-sent-transaction-was-reused.md) and [an archive's gap](begun-archive-had-a-false-gap.md) are fixed. This one has had no attempt and has no test. The cause is from reading.
+Two [orders of the gateway](nonce-of-a-sent-transaction-was-reused.md) are fixed, and the fix of [an archive's gap](begun-archive-had-a-false-gap.md) was undone. This one has had no attempt and has no test. The cause is from reading.
 
 | Trigger | Effect | Cause and idea |
 |---|---|---|

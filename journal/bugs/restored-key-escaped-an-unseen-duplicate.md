@@ -11,6 +11,6 @@
 - a restricted key that only the catalog knows, unless it is a key of this archive, or the cluster has never had an import.
 
 **Cost.** The last case also stops an unrelated restore, until that key is restored, imported, destroyed or enabled. Its ID hashes its name and descriptor, so nothing shows its public key.
-Two such keys from different archives block each other, until the restriction of one is ended.
+Keys that the cluster has had and lost [are exempt](lost-keys-of-two-archives-blocked-each-other.md).
 
 **Test.** `no_key_arrives_while_the_keys_of_a_restricted_namespace_cannot_be_listed` and `restore_keeps_the_disabling_of_an_unresolved_duplicate`.

@@ -46,9 +46,6 @@ pub struct Header {
     pub cluster_id: ClusterId,
     pub recovery_set_id: RecoverySetId,
     pub recovery_set: RecoverySet,
-    /// Whether the archive got its index when it was created. Earlier releases wrote it after the keys.
-    #[serde(default)]
-    has_initial_index: bool,
 }
 
 /// An archive directory.
@@ -96,13 +93,8 @@ impl Archive {
         let (cluster_id, recovery_set_id) = (state.get_cluster_id(), set.compute_id());
         let header_path = directory.join(HEADER_FILE_NAME);
         if !header_path.exists() {
-            let header = Header {
-                format: FORMAT,
-                cluster_id,
-                recovery_set_id,
-                recovery_set: set.clone(),
-                has_initial_index: true,
-            };
+            let header =
+                Header { format: FORMAT, cluster_id, recovery_set_id, recovery_set: set.clone() };
             write_json(&header_path, &header, WriteMode::CreatePublic)?;
         }
         let archive = Self::open(directory)?;
@@ -113,10 +105,7 @@ impl Archive {
         );
         // From here on, only an incomplete copy lacks the index.
         let has_file = |name| directory.join(name).exists();
-        let is_new = match archive.header.has_initial_index {
-            true => !has_file(CLUSTER_FILE_NAME) && !has_file(SEGMENT_DIRECTORY_NAME),
-            false => archive.list_segment_ids().is_ok_and(|segment_ids| segment_ids.is_empty()),
-        };
+        let is_new = !has_file(CLUSTER_FILE_NAME) && !has_file(SEGMENT_DIRECTORY_NAME);
         if !has_file(INDEX_FILE_NAME) && (is_new || archive.load_index().is_ok()) {
             archive.save_index(&Index::new())?;
         }
@@ -213,7 +202,13 @@ impl Archive {
         Ok(segment_id)
     }
 
-    fn list_segment_ids(&self) -> Result<BTreeSet<SegmentId>> {
+    /// Applies `process_segment` to each segment that is not damaged, in parallel.
+    pub(crate) fn map_segments<T: Send>(
+        &self,
+        observer: &dyn Observer,
+        label: &'static str,
+        process_segment: impl Fn(SegmentId, Vec<ArchivedKey>) -> T + Sync,
+    ) -> Result<Segments<T>> {
         let directory = self.directory.join(SEGMENT_DIRECTORY_NAME);
         let mut segment_ids = BTreeSet::new();
         for entry in
@@ -224,17 +219,6 @@ impl Archive {
             let segment_id = name.strip_suffix(SEGMENT_SUFFIX).filter(|id| !id.starts_with('.'));
             segment_ids.extend(segment_id.map(String::from));
         }
-        Ok(segment_ids)
-    }
-
-    /// Applies `process_segment` to each segment that is not damaged, in parallel.
-    pub(crate) fn map_segments<T: Send>(
-        &self,
-        observer: &dyn Observer,
-        label: &'static str,
-        process_segment: impl Fn(SegmentId, Vec<ArchivedKey>) -> T + Sync,
-    ) -> Result<Segments<T>> {
-        let segment_ids = self.list_segment_ids()?;
         let progress = observer.start_stage(label, Some(segment_ids.len()));
         let process_file = |segment_id: SegmentId| {
             let result = match read_segment(&self.get_segment_path(&segment_id), &segment_id) {

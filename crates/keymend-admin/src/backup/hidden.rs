@@ -23,8 +23,10 @@ pub struct RestrictedKeys<'a> {
 
 /// The restrictions of keys whose public keys are unknown.
 pub struct HiddenRestrictions {
-    /// Names one key with such a restriction.
-    key_reason: Option<String>,
+    /// Names one restricted key whose holders are silent.
+    silent_reason: Option<String>,
+    /// Names one restricted key that is lost, and that the archive lacks.
+    lost_reason: Option<String>,
     namespaces: BTreeSet<Namespace>,
 }
 
@@ -62,27 +64,34 @@ impl<'a> RestrictedKeys<'a> {
     pub fn find_hidden_restrictions(&self, inventory: &Inventory) -> HiddenRestrictions {
         let Self { state, .. } = self;
         let identified_ids = self.identified_ids.lock();
-        let key_reason = self.key_ids.difference(&inventory.key_ids).find_map(|key_id| {
-            // Without an import, no key of this cluster has come from another.
-            let is_lost_import = inventory.unresolved_ids.contains(key_id)
+        let unseen_ids = || self.key_ids.difference(&inventory.key_ids);
+        let silent_id = unseen_ids()
+            .find(|key_id| matches!(inventory.get_condition(state, key_id), Condition::Unknown(_)));
+        // Without an import, no key of this cluster has come from another.
+        let lost_id = unseen_ids().find(|key_id| {
+            inventory.unresolved_ids.contains(key_id)
                 && !identified_ids.contains(key_id)
-                && !state.get_imports().is_empty();
-            let cause = match inventory.get_condition(state, key_id) {
-                Condition::Unknown(_) => "its holders are silent",
-                _ if is_lost_import => "it is lost; first restore, import or destroy it",
-                _ => return None,
-            };
-            Some(format!("the restricted key_id {key_id} may have its public key, and {cause}"))
+                && !state.get_imports().is_empty()
         });
+        let describe_key = |key_id: Option<&KeyId>, cause: &str| {
+            Some(format!("the restricted key_id {} may have its public key, and {cause}", key_id?))
+        };
         let namespaces = self.namespaces.iter().filter(|_| inventory.has_unseen_keys(state));
-        HiddenRestrictions { key_reason, namespaces: namespaces.copied().collect() }
+        HiddenRestrictions {
+            silent_reason: describe_key(silent_id, "its holders are silent"),
+            lost_reason: describe_key(lost_id, "it is lost; first restore, import or destroy it"),
+
+            namespaces: namespaces.copied().collect(),
+        }
     }
 }
 
 impl HiddenRestrictions {
-    /// Returns why no key may arrive in `namespace`, whose own restrictions it would get anyway.
-    pub fn find_reason(&self, namespace: Namespace) -> Option<String> {
-        self.key_reason.clone().or_else(|| {
+    /// Returns why a key may not arrive in `namespace`, whose own restrictions it would get anyway.
+    pub fn find_reason(&self, namespace: Namespace, has_arrived: bool) -> Option<String> {
+        // A key that has arrived before returns with the restrictions that it had beside any duplicate.
+        let lost_reason = self.lost_reason.as_ref().filter(|_| !has_arrived);
+        self.silent_reason.as_ref().or(lost_reason).cloned().or_else(|| {
             let other = self.namespaces.iter().find(|other| **other != namespace)?;
             Some(format!(
                 "a key of the restricted namespace {other} may have its public key, and silent nodes \

@@ -157,7 +157,9 @@ impl Selection {
                     continue;
                 }
                 Condition::Missing => {
-                    if let Some(reason) = hidden.find_reason(descriptor.namespace) {
+                    let has_arrived = inventory.key_ids.contains(&key_id)
+                        || inventory.unresolved_ids.contains(&key_id);
+                    if let Some(reason) = hidden.find_reason(descriptor.namespace, has_arrived) {
                         omissions.push(format!("{}: {reason}", name()));
                         continue;
                     }

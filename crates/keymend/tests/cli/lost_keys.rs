@@ -63,7 +63,8 @@ async fn lose_new_key(
             let recovery = &workspace.run_json(&format!("node status {node_id}"))["recovery"];
             recovery["is_complete"] == true
                 && recovery["is_catalog_unchecked"] == false
-                && (recovery["unrecoverable"] == 1 || !holders[..holder_count].contains(node_id))
+                && (recovery["unrecoverable"].as_u64() > Some(0)
+                    || !holders[..holder_count].contains(node_id))
         })
     });
     (key_id, holders)
@@ -214,6 +215,42 @@ async fn restore_keeps_the_disabling_of_an_unresolved_duplicate() {
     workspace.run_command(&format!("key disable {key_id} --allow-unconfirmed {APPROVAL}"));
     let proposal = workspace.prepare_restore(source.get_directory());
     workspace.expect_error(4, &proposal, &format!("the restricted key_id {key_id}"));
+    assert!(!workspace.get_path("plan").exists(), "the archive's only key is in a plan");
     workspace.run_command(&format!("key enable {key_id} --allow-unconfirmed {APPROVAL}"));
     workspace.run_command(&proposal);
+    assert!(workspace.get_path("plan").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_key_returns_beside_a_lost_disabled_key_of_another_origin() {
+    restore_key_beside_a_lost_disabled_key(5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_with_two_shares_returns_beside_a_lost_disabled_key_of_another_origin() {
+    restore_key_beside_a_lost_disabled_key(3).await;
+}
+
+async fn restore_key_beside_a_lost_disabled_key(lost_share_count: usize) {
+    let source = Workspace::new();
+    let source_cluster = source.start_cluster(5).await;
+    source.run_command(&(source.prepare_recovery_set() + " --waiting-period 1ms"));
+    source.run_command("key create --scheme ed25519 --name archived");
+    source.run_command("backup export --archive archive");
+    drop(source_cluster);
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(12).await;
+    let (disabled_id, _) =
+        lose_new_key(&workspace, &cluster, 5, || import_key(&workspace, 7)).await;
+    let restore_key = || {
+        workspace.restore_archive(&source);
+        workspace.run_json("key show default/archived")["key_id"].as_str().unwrap().into()
+    };
+    let (key_id, _) = lose_new_key(&workspace, &cluster, lost_share_count, restore_key).await;
+    for key_id in [disabled_id, key_id] {
+        workspace.run_command(&format!("key disable {key_id} --allow-unconfirmed {APPROVAL}"));
+    }
+    workspace.run_command(&workspace.prepare_restore(source.get_directory()));
+    workspace.deal_plan(source.get_directory());
+    assert_eq!(workspace.run_json("backup restore run --plan plan 1 2 5")["imported_count"], 1);
 }
