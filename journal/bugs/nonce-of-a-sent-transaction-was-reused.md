@@ -1,5 +1,7 @@
 # The nonce of a sent transaction went to another payment
 
+The resends from the file, the automatic cancellation and the rules for them [have been removed](gateway-sent-unrequested-transactions.md). The invariant in memory stays.
+
 **Found by** model testers, in three orders. Each time, a late delivery or a higher fee replaced an acknowledged payment.
 
 1. A has an unknown outcome, the gateway restarts, and A's fee increase is refused.

@@ -72,6 +72,15 @@ class Service:
             path.unlink()
         self.gateway.start_process()
 
+    def kill_during_send(self, fields):
+        """Restart the gateway with its history. Return the function that delivers the send."""
+        sends = []
+        self.node.faults[SEND] = lambda send: sends.append(send) or self.gateway.process.kill()
+        with pytest.raises(requests.ConnectionError):
+            self.send_transaction(fields)
+        self.restart_gateway(keeps_history=True)
+        return sends[0]
+
     def stop_mining(self):
         self.chain.provider.make_request("evm_setAutomine", [False])
 

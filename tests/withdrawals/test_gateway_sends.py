@@ -7,12 +7,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-import requests
 from chains import ETHER
-from faulty_node import INTERNAL_ERROR, FaultyNode, lose_request, lose_response
+from faulty_node import INTERNAL_ERROR, lose_request, lose_response
 from gateway_service import HIGH_FEES, LOOKUP, SEND
 from local_cluster import TIMEOUT_S
-from processes import start_anvil, wait_until
+from processes import wait_until
 
 STEPS = ["eth_chainId", "eth_estimateGas", "eth_getBlockByNumber", "eth_getTransactionCount", SEND]
 
@@ -427,6 +426,9 @@ def test_refused_fee_increase_after_a_restart_frees_no_nonce(service, keeps_hist
     service.node.faults[SEND] = lambda _: 429
     increase = withdrawal | {"nonce": 0} if keeps_history else data["transaction"]
     service.expect_error(increase | HIGH_FEES, -32002, "unavailable")
+    blocked_data = service.expect_error(service.build_withdrawal(), -32002, "nonce_blocked")
+    assert blocked_data["blocked_by"] == data["transaction_id"]
+    service.withdraw_with_retries(data["transaction"])
     assert_nonce_is_reserved(service, withdrawal, data["transaction_id"])
 
 
@@ -445,94 +447,6 @@ def test_refusals_before_and_after_an_unknown_fee_increase_free_no_nonce(service
     service.node.faults[SEND] = refuse_after_increases
     service.expect_error(withdrawal, -32002, "unavailable")
     assert_nonce_is_reserved(service, withdrawal, hashes[0])
-
-
-def test_refusal_after_a_restart_with_the_history_blocks_no_payment(service):
-    fields = service.build_withdrawal(maxFeePerGas="0x1", gas=hex(21_000))
-    data = service.expect_error(fields, -32000, "node_refused")
-    service.restart_gateway(keeps_history=True)
-    service.expect_error(data["transaction"], -32000, "node_refused")
-    withdrawal = service.build_withdrawal()
-    service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
-
-
-@pytest.mark.parametrize("has_other_payment", [False, True])
-def test_new_call_after_a_kill_and_an_empty_lookup_pays_once(service, has_other_payment):
-    service.node.faults[SEND] = lambda _: service.gateway.process.kill()
-    withdrawal = service.build_withdrawal()
-    with pytest.raises(requests.ConnectionError):
-        service.send_transaction(withdrawal)
-    service.restart_gateway(keeps_history=True)
-    assert service.chain.eth.get_transaction_count(service.sender, "pending") == 0
-    if has_other_payment:
-        service.withdraw_with_retries(service.build_withdrawal())
-        service.restart_gateway(keeps_history=True)
-    data = service.expect_error(withdrawal, -32000, "nonce_used")
-    service.send_transaction(data["transaction"])
-    service.assert_paid_once([withdrawal], [data["transaction_id"]])
-    # The next equal call is another withdrawal.
-    service.withdraw_with_retries(withdrawal)
-    service.chain.provider.make_request("evm_mine", [])
-    assert service.chain.eth.get_balance(withdrawal["to"]) == 2 * ETHER
-
-
-def test_gateway_pays_if_it_cannot_create_the_default_history_file(service):
-    for path in service.history_directory.glob("gateway-history.*"):
-        path.unlink()
-    # Permissions would not stop root.
-    (service.history_directory / "gateway-history.sqlite").symlink_to("absent/file")
-    service.restart_gateway(keeps_history=True)
-    withdrawal = service.build_withdrawal()
-    service.assert_paid_once([withdrawal], [service.withdraw_with_retries(withdrawal)])
-
-
-def test_history_is_not_sent_to_another_chain_with_the_same_id(service):
-    old_withdrawal = service.build_withdrawal()
-    service.withdraw_with_retries(old_withdrawal)
-    with start_anvil() as service.chain:
-        service.chain.provider.make_request("anvil_setBalance", [service.sender, hex(9 * ETHER)])
-        service.node.chain_url = service.chain.provider.endpoint_uri
-        service.restart_gateway(keeps_history=True)
-        withdrawal = service.build_withdrawal()
-        service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
-        assert service.chain.eth.get_balance(old_withdrawal["to"]) == 0
-
-
-def test_history_is_not_sent_to_another_node_but_keeps_its_nonces(service):
-    service.stop_mining()
-    withdrawals = [service.build_withdrawal() for _ in range(2)]
-    hashes = [service.withdraw_with_retries(withdrawals[0])]
-    signed = service.chain.eth.get_raw_transaction(hashes[0])
-    service.chain.provider.make_request("anvil_dropAllTransactions", [])
-    options = service.gateway.options
-    with FaultyNode(service.node.chain_url, lag_s=3600).serve_calls() as url:
-        options[options.index("--ethereum-rpc") + 1] = url
-        service.restart_gateway(keeps_history=True)
-        assert service.expect_error(withdrawals[1], -32002, "nonce_blocked")["blocking_nonce"] == 0
-        assert "result" in service.gateway.call_method(SEND, signed.to_0x_hex())
-        hashes.append(service.withdraw_with_retries(withdrawals[1]))
-    service.assert_paid_once(withdrawals, hashes)
-
-
-@pytest.mark.parametrize("service", [3], indirect=True)
-@pytest.mark.parametrize("is_delivered", [False, True])
-def test_permanent_internal_error_blocks_other_payments_only_for_the_timeout(service, is_delivered):
-    service.stop_mining()
-    service.node.faults[SEND] = lambda _: INTERNAL_ERROR
-    failed, withdrawal = service.build_withdrawal(**HIGH_FEES), service.build_withdrawal()
-    data = service.expect_error(failed, -32002, "outcome_unknown")
-    service.node.failing_transactions.add(data["signed"])
-    transaction_hash = service.withdraw_with_retries(withdrawal)
-    if is_delivered:
-        service.chain.eth.send_raw_transaction(data["signed"])
-    service.chain.provider.make_request("evm_mine", [])
-    failed_hash = service.send_transaction(data["transaction"]).get("result")
-    if is_delivered:
-        service.expect_error(data["transaction"] | {"gas": hex(30_000)}, -32000, "nonce_used")
-    else:
-        service.expect_error(data["transaction"], -32000, "nonce_taken")
-        failed_hash = service.withdraw_with_retries(failed)
-    service.assert_paid_once([withdrawal, failed], [transaction_hash, failed_hash])
 
 
 def test_repetition_of_a_refused_cancellation_is_sent(service):
@@ -576,3 +490,23 @@ def test_restart_without_the_history_reuses_no_nonce(service):
     service.chain.provider.make_request("evm_mine", [])
     if not service.chain.provider.make_request(LOOKUP, [first_hash])["result"]:
         raise KnownIssueError("the second payment has replaced the acknowledged first one")
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_permanent_internal_error_blocks_no_other_payment(service):
+    service.node.faults[SEND] = lambda _: INTERNAL_ERROR
+    data = service.send_transaction(service.build_withdrawal())["error"]["data"]
+    service.node.failing_transactions.add(data["signed"])
+    if "error" in (answer := service.send_transaction(service.build_withdrawal())):
+        assert answer["error"]["data"]["blocked_by"] == data["transaction_id"]
+        raise KnownIssueError("the payment waits for the cancellation of the failed one")
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_late_delivery_of_a_killed_call_replaces_no_payment(service):
+    service.stop_mining()
+    forward_call = service.kill_during_send(service.build_withdrawal(**HIGH_FEES))
+    transaction_hash = service.withdraw_with_retries(service.build_withdrawal())
+    forward_call()
+    if not service.chain.provider.make_request(LOOKUP, [transaction_hash])["result"]:
+        raise KnownIssueError("the killed call's payment has replaced the acknowledged one")

@@ -1,7 +1,8 @@
 """Random orders of payments, fee increases, cancellations, refusals, late deliveries and kills.
 
 The model sees what the Ethereum node sees: a nonce belongs to one recipient for as long as any of
-its transmissions is not refused.
+its transmissions is neither refused nor lost in a kill. A process sends only the transactions that
+a call to it has requested. The caller of a killed call looks for its payment, and makes a new call.
 """
 
 import random
@@ -37,12 +38,16 @@ class Model:
     # By nonce and recipient, the transmissions that the node has not refused.
     transmission_counts: Counter = field(default_factory=Counter)
     delayed_sends: list = field(default_factory=list)
+    # The `to` of each open call, and the transactions that such calls to this process have sent.
+    open_recipients: list[str] = field(default_factory=list)
+    requested_transactions: set[str] = field(default_factory=set)
     violations: list[str] = field(default_factory=list)
     fee: int = 10**10
     restart_count: int = 0
     nesting_depth: int = 0
     # The withdrawal of the open call, if that call has a nonce. Other calls can run beside it.
     open_withdrawal: Withdrawal | None = None
+    blocking_nonce: int | None = None
     has_faults: bool = True
 
     def raise_fees(self):
@@ -53,6 +58,10 @@ class Model:
     def handle_send(self, call, forward_call):
         fields = rlp.decode(bytes.fromhex(call["params"][0][4:]))
         nonce, recipient = key = int.from_bytes(fields[1], "big"), "0x" + fields[5].hex()
+        if recipient in self.open_recipients:
+            self.requested_transactions.add(call["params"][0])
+        elif call["params"][0] not in self.requested_transactions:
+            self.violations.append(f"no call has requested nonce {nonce} to {recipient}")
         recipients = {other for (n, other) in +self.transmission_counts if n == nonce}
         if len((recipients | {recipient}) - {self.service.sender.lower()}) > 1:
             self.violations.append(f"nonce {nonce} of {recipients} went to {recipient}")
@@ -75,9 +84,11 @@ class Model:
         if outcome == "refuse":
             self.transmission_counts[key] -= 1
             return 429
-        self.delayed_sends.append(forward_call)
-        if outcome == "kill" and not self.nesting_depth and self.draw_restart(0.1):
+        if outcome == "kill" and not self.nesting_depth and self.draw_restart(0.25):
             self.service.gateway.process.kill()
+            self.transmission_counts[key] -= 1
+        else:
+            self.delayed_sends.append(forward_call)
         return INTERNAL_ERROR
 
     def draw_restart(self, probability):
@@ -85,14 +96,26 @@ class Model:
         self.restart_count += is_drawn
         return is_drawn
 
+    def restart_gateway(self):
+        self.service.restart_gateway(keeps_history=True)
+        self.requested_transactions.clear()
+
     def send_call(self, withdrawal, fields):
         self.open_withdrawal = withdrawal if "nonce" in fields else None
+        self.open_recipients.append(fields["to"].lower())
         try:
             answer = self.service.send_transaction(fields)
         except requests.ConnectionError:
-            self.service.gateway.process.wait()
-            self.service.gateway.start_process()
+            answer = None
+        self.open_recipients.pop()
+        if answer is None:
+            self.restart_gateway()
+            # No send of a new call has reached the node, so the caller's lookup finds nothing.
+            if "nonce" not in fields:
+                withdrawal.nonce = None
+                self.send_call(withdrawal, fields)
             return
+        self.blocking_nonce = answer.get("error", {}).get("data", {}).get("blocking_nonce")
         if fields["to"] == withdrawal.fields["to"]:
             assert answer.get("error", {}).get("code") in (None, -32000, -32002), answer
             withdrawal.is_acknowledged |= "result" in answer
@@ -106,12 +129,15 @@ class Model:
         if kind in ("repeat", "change") and repetition and "nonce" in repetition:
             self.send_call(withdrawal, repetition | (self.raise_fees() if kind == "change" else {}))
         elif kind == "cancel":
-            for other in self.withdrawals:
-                other.is_cancelled |= other.nonce == withdrawal.nonce
-            cancellation = self.service.build_withdrawal(0, to=self.service.sender, gas=21_000)
-            self.send_call(withdrawal, cancellation | nonce | self.raise_fees())
+            self.cancel_nonce(withdrawal, withdrawal.nonce)
         else:
             self.send_call(withdrawal, withdrawal.fields | nonce | self.raise_fees())
+
+    def cancel_nonce(self, withdrawal, nonce):
+        for other in self.withdrawals:
+            other.is_cancelled |= other.nonce == nonce
+        cancellation = self.service.build_withdrawal(0, to=self.service.sender, gas=21_000)
+        self.send_call(withdrawal, cancellation | {"nonce": nonce} | self.raise_fees())
 
     def send_new_withdrawal(self):
         withdrawal = Withdrawal(self.service.build_withdrawal(1000, gas=21_000))
@@ -130,7 +156,7 @@ class Model:
         elif value < 0.98:
             self.service.chain.provider.make_request("evm_mine", [])
         elif self.draw_restart(1):
-            self.service.restart_gateway(keeps_history=True)
+            self.restart_gateway()
 
 
 @pytest.mark.parametrize(("seed", "lag_s"), [(1, 0), (2, 0), (3, 0), (4, 3600)])
@@ -144,6 +170,11 @@ def test_no_order_gives_a_nonce_to_two_payments(service, seed, lag_s):
         assert not model.violations
     model.has_faults = False
     model.send_new_withdrawal()
+    cancelled_nonces = set()
+    while (nonce := model.blocking_nonce) is not None and nonce not in cancelled_nonces:
+        cancelled_nonces.add(nonce)
+        model.cancel_nonce(model.withdrawals[-1], nonce)
+        model.send_new_withdrawal()
     assert model.withdrawals[-1].is_acknowledged
     for forward_call in model.delayed_sends:
         forward_call()

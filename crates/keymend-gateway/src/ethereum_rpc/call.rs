@@ -8,12 +8,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::error::{INVALID_PARAMS, Result, RpcError};
-use super::history::{CallId, Payment};
-use super::history_file::HistoryId;
+use super::history::{CallId, HistoryId, Payment};
 
 /// The field of `data.transaction` that has the call's ID and its [`Attempt`], in hex.
 ///
-/// The caller carries them, so that they also reach a gateway with another history.
+/// The caller carries them, so that they also reach a gateway in another process.
 const REPETITION_FIELD: &str = "repetition";
 
 #[derive(Debug)]

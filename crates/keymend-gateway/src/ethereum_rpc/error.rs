@@ -52,7 +52,8 @@ impl RpcError {
     pub(super) fn nonce_blocked(nonce: u64, hash: B256, problem: &str) -> Self {
         let message = format!(
             "the Ethereum node has not accepted the earlier transaction {hash} with nonce {nonce}: \
-             {problem}; remove the cause, or cancel it with that nonce and the account itself as `to`"
+             {problem}; remove the cause, repeat its call with that nonce, or cancel it with that \
+             nonce and the account itself as `to`"
         );
         let error = Self::with_code(RESOURCE_UNAVAILABLE, "nonce_blocked", message);
         error.with_data("blocked_by", json!(hash)).with_data("blocking_nonce", nonce.into())

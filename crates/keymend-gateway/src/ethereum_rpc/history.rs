@@ -10,10 +10,13 @@ use alloy_primitives::{B256, Bytes, U256, keccak256};
 use serde::{Deserialize, Serialize};
 
 /// Past either bound, the lowest nonce is forgotten.
-const MAX_NONCE_COUNT: usize = 10_000;
+pub(super) const MAX_NONCE_COUNT: usize = 10_000;
 const MAX_SIGNED_BYTES: usize = 16 << 20;
 /// How long a pending count outweighs a lower one, which a lagging replica of the node can report.
 const COUNT_LIFETIME: Duration = Duration::from_secs(60);
+
+/// Identifies the history of one process.
+pub(super) type HistoryId = [u8; 16];
 
 /// Identifies one `eth_sendTransaction` across its repetitions. Equal fields do not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +57,7 @@ impl Payment {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Status {
     /// The node may have the transaction.
     Unknown,
@@ -63,32 +66,24 @@ pub(super) enum Status {
     Acknowledged,
 }
 
-/// What the caller knows of a payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum CallerState {
-    /// Its call is open, or has ended in a kill or a disconnect.
-    Unanswered,
-    /// The gateway has resent an unanswered payment, which its caller's lookup can have missed.
-    Orphaned,
-    Answered,
-}
-
-/// The history file stores this encoding, so a change needs a new format of that file.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(super) struct Entry {
     pub(super) payment: Payment,
     pub(super) status: Status,
-    pub(super) caller_state: CallerState,
     /// The transmissions that the node has not refused. The entry is removed at 0.
     transmission_count: u64,
-    /// The hash of the node's address at the last transmission by a call.
-    pub(super) node_hash: B256,
-    /// `None` if this process has not sent the payment.
-    #[serde(skip)]
-    pub(super) sent_at: Option<Instant>,
-    /// The time of the first of the consecutive resends that the node has not accepted.
-    #[serde(skip)]
-    pub(super) blocking_since: Option<Instant>,
+    /// The calls to this process that have sent the payment, and are open or have been answered.
+    caller_count: u64,
+    pub(super) sent_at: Instant,
+    /// Whether the last resend has failed.
+    pub(super) is_blocking: bool,
+}
+
+impl Entry {
+    /// Returns whether the node has accepted the payment from a call, or a caller expects its resend.
+    pub(super) fn may_resend(&self) -> bool {
+        self.status == Status::Acknowledged || self.caller_count > 0
+    }
 }
 
 #[derive(Debug, Default)]
@@ -100,11 +95,6 @@ pub(super) struct History {
 }
 
 impl History {
-    pub(super) fn from_entries(entries: BTreeMap<u64, Vec<Entry>>) -> Self {
-        let signed_bytes = entries.values().map(|list| count_signed_bytes(list)).sum();
-        Self { entries, signed_bytes, max_count: None }
-    }
-
     pub(super) fn get_entries(&self, nonce: u64) -> &[Entry] {
         self.entries.get(&nonce).map_or(&[], Vec::as_slice)
     }
@@ -113,7 +103,7 @@ impl History {
         self.get_entries(nonce).last().cloned()
     }
 
-    pub(super) fn get_lowest_nonce(&self) -> Option<u64> {
+    fn get_lowest_nonce(&self) -> Option<u64> {
         self.entries.keys().next().copied()
     }
 
@@ -132,18 +122,18 @@ impl History {
     }
 
     /// Counts a transmission of `payment`, which then owns `nonce`.
-    pub(super) fn start_transmission(&mut self, nonce: u64, payment: &Payment, node_hash: B256) {
+    pub(super) fn start_transmission(&mut self, nonce: u64, payment: &Payment) {
         let mut entry = self.remove_entry(nonce, payment).unwrap_or_else(|| Entry {
             payment: payment.clone(),
             status: Status::Unknown,
-            caller_state: CallerState::Unanswered,
             transmission_count: 0,
-            node_hash,
-            sent_at: None,
-            blocking_since: None,
+            caller_count: 0,
+            sent_at: Instant::now(),
+            is_blocking: false,
         });
         entry.transmission_count += 1;
-        (entry.node_hash, entry.sent_at) = (node_hash, Some(Instant::now()));
+        entry.caller_count += 1;
+        entry.sent_at = Instant::now();
         while (self.entries.len() >= MAX_NONCE_COUNT || self.signed_bytes > MAX_SIGNED_BYTES)
             && self.get_lowest_nonce() != Some(nonce)
             && let Some((_, list)) = self.entries.pop_first()
@@ -154,11 +144,11 @@ impl History {
         self.entries.entry(nonce).or_default().push(entry);
     }
 
-    /// Counts a transmission by a gateway with another history. An owner of `nonce` stays its owner.
-    pub(super) fn import_payment(&mut self, nonce: u64, payment: &Payment, node_hash: B256) {
+    /// Counts a transmission by another process, which this one does not resend. An owner of `nonce` stays its owner.
+    pub(super) fn import_payment(&mut self, nonce: u64, payment: &Payment) {
         if self.find_entry(nonce, payment).is_none() {
-            self.start_transmission(nonce, payment, node_hash);
-            self.update_entry(nonce, payment, |entry| entry.caller_state = CallerState::Answered);
+            self.start_transmission(nonce, payment);
+            self.record_disconnect(nonce, payment);
             self.entries.entry(nonce).or_default().rotate_right(1);
         }
     }
@@ -174,7 +164,7 @@ impl History {
     pub(super) fn raise_status(&mut self, nonce: u64, payment: &Payment, status: Status) {
         self.update_entry(nonce, payment, |entry| {
             entry.status = entry.status.max(status);
-            (entry.sent_at, entry.blocking_since) = (Some(Instant::now()), None);
+            (entry.sent_at, entry.is_blocking) = (Instant::now(), false);
         });
     }
 
@@ -187,13 +177,9 @@ impl History {
         self.find_entry(nonce, payment).map(update);
     }
 
-    /// Returns an orphaned payment with `effect_hash`, and its nonce.
-    pub(super) fn find_orphan(&self, effect_hash: B256) -> Option<(u64, Payment)> {
-        self.entries.iter().find_map(|(nonce, list)| {
-            let mut orphans = list.iter().filter(|e| e.caller_state == CallerState::Orphaned);
-            let orphan = orphans.find(|entry| entry.payment.effect_hash == effect_hash)?;
-            Some((*nonce, orphan.payment.clone()))
-        })
+    /// Records that a call which has sent `payment` gets no answer.
+    pub(super) fn record_disconnect(&mut self, nonce: u64, payment: &Payment) {
+        self.update_entry(nonce, payment, |e| e.caller_count = e.caller_count.saturating_sub(1));
     }
 
     fn find_entry(&mut self, nonce: u64, payment: &Payment) -> Option<&mut Entry> {

@@ -5,6 +5,7 @@ mod error;
 mod history;
 mod history_file;
 mod node;
+mod response;
 mod signer;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -25,6 +26,7 @@ use keymend_types::api::RequestError;
 use keymend_wallet::ethereum::{derive_address, parse_address};
 use keymend_wallet::{Account, Endpoint, Transaction, TransactionFormat, Wallet};
 use node::EthereumNode;
+use response::PendingResponse;
 use serde_json::{Value, json};
 use signer::Signer;
 use tokio::sync::Semaphore;
@@ -106,13 +108,13 @@ impl EthereumRpc {
             permits: Semaphore::new(MAX_FORWARDED_COUNT),
             result_bytes: AtomicUsize::new(0),
         };
-
+        let response = PendingResponse::default();
         let answer_call = async |mut call: Value| {
             let params = call.get_mut("params").map(Value::take).filter(|params| !params.is_null());
             let params = params.unwrap_or(json!([]));
             let result = match call["method"].as_str() {
                 Some(method @ ("eth_signTransaction" | "eth_sendTransaction")) => {
-                    self.execute_transaction(wallet, stop, method, &params[0]).await
+                    self.execute_transaction(wallet, stop, &response, method, &params[0]).await
                 }
                 Some(method) => {
                     run_until_stopped(stop, self.execute_method(wallet, &limits, method, params))
@@ -127,13 +129,15 @@ impl EthereumRpc {
             };
             build_answer(&call["id"], result)
         };
-        match body {
+        let answer = match body {
             Ok(Value::Array(calls)) if (1..=MAX_BATCH_SIZE).contains(&calls.len()) => {
                 join_all(calls.into_iter().map(answer_call).collect::<Vec<_>>()).await.into()
             }
             Ok(call) => answer_call(call).await,
             Err(error) => build_answer(&Value::Null, Err(RpcError::new(PARSE_ERROR, error))),
-        }
+        };
+        response.commit_response(&self.history_file).await;
+        answer
     }
 
     async fn execute_method(
@@ -183,6 +187,7 @@ impl EthereumRpc {
         &self,
         wallet: &Wallet,
         stop: &StopToken,
+        response: &PendingResponse,
         method: &str,
         request: &Value,
     ) -> Result<Value> {
@@ -197,7 +202,9 @@ impl EthereumRpc {
                 return run_until_stopped(stop, signing).await;
             }
             Ok(json!(
-                signer.send_transaction(wallet, self.get_node(method)?, stop, &mut call).await?
+                signer
+                    .send_transaction(wallet, self.get_node(method)?, stop, response, &mut call)
+                    .await?
             ))
         };
         execute_call.await.map_err(|error| call.describe_error(error))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alloy_primitives::{Address, B256, U256, keccak256};
+use alloy_primitives::{Address, B256, U256};
 use keymend_wallet::Endpoint;
 use keymend_wallet::ethereum::{EthereumRequest, Quantity};
 use serde::Deserialize;
@@ -149,17 +149,6 @@ impl EthereumNode {
             request.max_fee_per_gas = Some(Quantity(max_fee));
         }
         Ok(requested_id)
-    }
-
-    /// Returns `None` after any failure, since some nodes do not serve that block.
-    pub(super) async fn fetch_genesis_hash(&self) -> Option<B256> {
-        let block = self.call_method("eth_getBlockByNumber", json!(["0x0", false])).await.ok()?;
-        block["hash"].as_str()?.parse().ok()
-    }
-
-    /// Identifies the node by its address, without a path or credentials.
-    pub(super) fn compute_hash(&self) -> B256 {
-        keccak256(self.0.to_string())
     }
 
     /// Returns `None` on a chain without EIP-1559.

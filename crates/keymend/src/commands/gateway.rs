@@ -52,7 +52,7 @@ pub struct Arguments {
     /// The Ethereum node that completes and receives transactions, and answers all other methods
     #[arg(long, value_name = "URL", env = "KEYMEND_ETHEREUM_RPC", hide_env_values = true)]
     ethereum_rpc: Option<String>,
-    /// Records the transactions that /ethereum sends, so that no restart reuses their nonces
+    /// Records the hashes of the transactions that /ethereum sends, so that no restart reuses their nonces
     /// [default: gateway-history.sqlite beside the cluster file]
     #[arg(long, value_name = "FILE", requires = "token_file")]
     history_file: Option<PathBuf>,
@@ -163,10 +163,10 @@ impl Arguments {
         let default_path = context.cluster.with_file_name(DEFAULT_HISTORY_FILE);
         let path = self.history_file.as_ref().unwrap_or(&default_path);
         match HistoryFile::open_file(path) {
-            // A gateway may run without a writable directory, but ignores no history that exists.
-            Err(error) if self.history_file.is_none() && !path.exists() => {
+            // A gateway may run on a read-only or full volume, or beside the file of another user.
+            Err(error) if self.history_file.is_none() => {
                 print_diagnostic(format_args!(
-                    "warning: cannot create {path:?}: {error}; without a --history-file, a restart \
+                    "warning: cannot open {path:?}: {error}; without a --history-file, a restart \
                      can reuse the nonce of a payment that the Ethereum node does not count yet"
                 ));
                 HistoryFile::create_in_memory()

@@ -16,16 +16,17 @@ use keymend_wallet::ethereum::Quantity;
 use keymend_wallet::{Account, Error, SignedTransaction, Wallet};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::sync::{OnceCell, RwLock};
+use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::call::Call;
 use super::error::{INVALID_PARAMS, Result, RpcError, run_until_stopped};
-use super::history::{CallerState, Entry, Payment, Status};
-use super::history_file::{HistoryFile, StoredHistory};
+use super::history::{Entry, History, HistoryId, Payment, Status};
+use super::history_file::{AccountId, HistoryFile, Reservation};
 use super::node::EthereumNode;
+use super::response::{PendingResponse, Transmission};
 
-/// The time for the node's pending count to include the last sends of a gateway with another history.
+/// The time for the node's pending count to include the last sends of the previous process.
 const START_DELAY: Duration = Duration::from_secs(3);
 
 /// Either guard of [`Signer::nonce_lock`].
@@ -38,8 +39,8 @@ pub(super) struct Signer {
     /// Held until the node has answered: exclusively by a call that takes the next nonce.
     nonce_lock: Arc<RwLock<()>>,
     file: HistoryFile,
-    /// Empty until the node has named its chain.
-    history: OnceCell<Arc<StoredHistory>>,
+    history: Arc<Mutex<History>>,
+    history_id: HistoryId,
     ready_at: Instant,
     /// When a holder of `nonce_lock` last got a signature or a decision.
     progressed_at: Mutex<Instant>,
@@ -49,7 +50,9 @@ pub(super) struct Signer {
 #[derive(Clone)]
 struct Chain {
     node: EthereumNode,
-    history: Arc<StoredHistory>,
+    history: Arc<Mutex<History>>,
+    file: HistoryFile,
+    account_id: AccountId,
 }
 
 /// What a call may do with its nonce.
@@ -66,7 +69,8 @@ impl Signer {
             account,
             nonce_lock: Arc::default(),
             file,
-            history: OnceCell::new(),
+            history: Arc::default(),
+            history_id: rand::random(),
             ready_at: Instant::now() + START_DELAY,
             progressed_at: Mutex::new(Instant::now()),
         }
@@ -82,9 +86,9 @@ impl Signer {
         if let Some(node) = node.filter(|_| !call.request.is_complete()) {
             let chain_id = node.fill_request(&mut call.request).await?;
             if call.request.nonce.is_none() {
-                let chain = self.load_chain(node, chain_id).await?;
+                let chain = self.get_chain(node, chain_id);
                 let _guard = self.lock_nonces(wallet, true).await?;
-                let nonce = self.find_next_nonce(wallet, &chain).await?;
+                let nonce = chain.find_next_nonce().await?;
                 call.request.nonce = Some(Quantity(U256::from(nonce)));
             }
         }
@@ -97,23 +101,31 @@ impl Signer {
         wallet: &Wallet,
         node: &EthereumNode,
         stop: &StopToken,
+        response: &PendingResponse,
         call: &mut Call,
     ) -> Result<B256> {
         let (guard, chain, nonce, claim) =
             run_until_stopped(stop, self.prepare_call(wallet, node, call)).await?;
+        let (account_id, history_id) = (chain.account_id, self.history_id);
+        let reserve_nonce = |hash, is_acknowledged| {
+            response.add_reservation(Reservation { account_id, nonce, hash, is_acknowledged })
+        };
         let payment = match claim {
             Claim::Send(payment) => payment,
             Claim::Accepted(hash) => {
-                // The hash is the answer even if the file keeps an earlier status.
-                drop(chain.history.save_nonce(nonce).await);
+                reserve_nonce(hash, true);
                 return Ok(hash);
             }
         };
-        let history_id = chain.history.get_id();
+        let (hash, history) = (payment.compute_hash(), self.history.clone());
+        response.add_transmission(Transmission { history, nonce, payment: payment.clone() });
         let (is_refused, result) =
             self.spawn_transmission(guard, chain, stop, nonce, payment).await;
         if let Some(attempt) = call.attempt.as_mut().filter(|_| is_refused) {
             attempt.refused_in = Some(history_id);
+        }
+        if result.as_ref().err().is_none_or(|error| error.has_code("outcome_unknown")) {
+            reserve_nonce(hash, result.is_ok());
         }
         result
     }
@@ -128,40 +140,37 @@ impl Signer {
         if call.request.nonce.is_none() || call.attempt.is_some() {
             sleep_until(self.ready_at).await;
         }
-        let chain = self.load_chain(node, chain_id).await?;
+        let chain = self.get_chain(node, chain_id);
         let guard = self.lock_nonces(wallet, call.request.nonce.is_none()).await?;
         let nonce = match call.request.nonce {
             Some(Quantity(nonce)) => nonce.try_into().map_err(|_| {
                 RpcError::new(INVALID_PARAMS, format!("nonce {nonce} is too large"))
             })?,
-            None => {
-                let nonce = self.find_next_nonce(wallet, &chain).await?;
-                chain.check_orphans(call).await?;
-                nonce
-            }
+            None => chain.find_next_nonce().await?,
         };
         call.request.nonce = Some(Quantity(U256::from(nonce)));
         if let Some(refused_in) = call.attempt.as_ref().map(|attempt| attempt.refused_in) {
             if let Some(hash) = self.check_repetition(&chain, nonce, call).await? {
                 return Ok((guard, chain, nonce, Claim::Accepted(hash)));
             }
+            // A refusal in another process omits any later repetition that a kill left unanswered.
             if let Some(payment) = call.get_last_payment()
-                && refused_in != Some(chain.history.get_id())
+                && refused_in.is_none_or(|id| call.is_repetition && id != self.history_id)
             {
-                chain.history.lock_history().import_payment(nonce, payment, node.compute_hash());
-                chain.history.save_nonce(nonce).await?;
+                chain.history.lock().import_payment(nonce, payment);
             }
         }
         let claim = self.sign_and_claim(wallet, &chain, nonce, call).await?;
         Ok((guard, chain, nonce, claim))
     }
 
-    async fn load_chain(&self, node: &EthereumNode, chain_id: U256) -> Result<Chain> {
-        let load_history = || async {
-            self.file.load_history(chain_id, node.fetch_genesis_hash().await, self.address).await
-        };
-        let history = self.history.get_or_try_init(load_history).await?.clone();
-        Ok(Chain { node: node.clone(), history })
+    fn get_chain(&self, node: &EthereumNode, chain_id: U256) -> Chain {
+        Chain {
+            node: node.clone(),
+            history: self.history.clone(),
+            file: self.file.clone(),
+            account_id: AccountId { chain_id, address: self.address },
+        }
     }
 
     /// Fails once no holder of the lock has made progress within the client's timeout.
@@ -201,11 +210,11 @@ impl Signer {
     /// Asks the node about the previous attempts of `call`. Returns the hash of one that pays `call`.
     async fn check_repetition(
         &self,
-        Chain { node, history }: &Chain,
+        chain @ Chain { node, history, .. }: &Chain,
         nonce: u64,
         call: &Call,
     ) -> Result<Option<B256>> {
-        let entries = history.lock_history().get_entries(nonce).to_vec();
+        let entries = history.lock().get_entries(nonce).to_vec();
         let payments = entries.iter().map(|entry| &entry.payment);
         let previous_hash = call.get_last_payment().map(Payment::compute_hash);
         let is_own = |payment: &Payment| {
@@ -228,7 +237,8 @@ impl Signer {
             return Ok(None);
         }
         let count = node.fetch_pending_count(self.address).await?;
-        if nonce >= history.lock_history().record_count(count) {
+        let is_counted = nonce < history.lock().record_count(count);
+        if !is_counted && !matches!(chain.check_reservation(nonce).await?, Some((_, true))) {
             return Ok(None);
         }
         match previous_hash {
@@ -236,7 +246,7 @@ impl Signer {
             Some(hash) if node.has_transaction(hash).await? => {
                 Ok(Some(hash).filter(|_| call.is_repetition))
             }
-            _ if history.lock_history().get_owner(nonce).is_some() => Ok(None),
+            _ if history.lock().get_owner(nonce).is_some() => Ok(None),
             _ => Err(RpcError::nonce_used(nonce, "a transaction that the gateway does not know")),
         }
     }
@@ -270,7 +280,7 @@ impl Signer {
         call: &Call,
         mut new_payment: Option<Payment>,
     ) -> Result<Option<Claim>> {
-        let mut history = chain.history.lock_history();
+        let mut history = chain.history.lock();
         if let Some(Entry { payment, status, .. }) = history.get_owner(nonce) {
             let (hash, cancellation_id) =
                 (payment.compute_hash(), payment.call_id.get_cancellation_id());
@@ -299,7 +309,6 @@ impl Signer {
                 (true, _) => {
                     history.update_entry(nonce, &payment, |entry| {
                         entry.status = Status::Acknowledged;
-                        entry.caller_state = CallerState::Answered;
                     });
                     return Ok(Some(Claim::Accepted(hash)));
                 }
@@ -315,7 +324,7 @@ impl Signer {
             };
         }
         let Some(payment) = new_payment else { return Ok(None) };
-        history.start_transmission(nonce, &payment, chain.node.compute_hash());
+        history.start_transmission(nonce, &payment);
         Ok(Some(Claim::Send(payment)))
     }
 }

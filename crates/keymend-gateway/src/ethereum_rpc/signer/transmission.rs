@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use keymend_http::StopToken;
-use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::{Chain, NonceGuard, Signer};
 use crate::ethereum_rpc::error::{Result, RpcError};
-use crate::ethereum_rpc::history::{CallerState, Payment, Status};
+use crate::ethereum_rpc::history::{Payment, Status};
 use crate::ethereum_rpc::node::Outcome;
 
 /// How long a transmission may continue after a stop signal. It must end before the server does.
@@ -26,11 +25,11 @@ impl Signer {
         nonce: u64,
         payment: Payment,
     ) -> (bool, Result<B256>) {
-        let (stop, (sender, receiver)) = (stop.clone(), oneshot::channel());
-        tokio::spawn(async move {
+        let stop = stop.clone();
+        let task = tokio::spawn(async move {
             let _guard = guard;
             let outcome = tokio::select! {
-                outcome = chain.save_and_send(nonce, &payment) => outcome,
+                outcome = chain.node.send_payment(&payment) => outcome,
                 () = async { stop.cancelled().await; sleep(STOP_TIMEOUT).await } => {
                     Outcome::Unknown("the gateway stops, and the Ethereum node has not answered".into())
                 }
@@ -38,63 +37,43 @@ impl Signer {
             if matches!(outcome, Outcome::Accepted { .. }) {
                 *self.progressed_at.lock() = Instant::now();
             }
-            let result = chain.record_outcome(nonce, &payment, outcome, !sender.is_closed()).await;
-            drop(sender.send(result));
+            chain.record_outcome(nonce, &payment, outcome)
         });
-        receiver.await.expect("the task neither panics nor is aborted")
+        task.await.expect("the task neither panics nor is aborted")
     }
 }
 
 impl Chain {
-    pub(super) async fn save_and_send(&self, nonce: u64, payment: &Payment) -> Outcome {
-        match self.history.save_nonce(nonce).await {
-            Ok(()) => self.node.send_payment(payment).await,
-            Err(error) => Outcome::Refused(error),
-        }
-    }
-
     /// Returns whether the node has refused every transmission of `payment`, and the call's result.
-    pub(super) async fn record_outcome(
+    fn record_outcome(
         &self,
         nonce: u64,
         payment: &Payment,
         outcome: Outcome,
-        has_caller: bool,
     ) -> (bool, Result<B256>) {
         let report_unknown = |problem: &str| {
             RpcError::unavailable(problem).with_data("code", "outcome_unknown".into())
         };
-        let result = {
-            let mut history = self.history.lock_history();
-            if has_caller {
-                history.update_entry(nonce, payment, |e| e.caller_state = CallerState::Answered);
+        let mut history = self.history.lock();
+        match outcome {
+            Outcome::Accepted { .. } => {
+                history.raise_status(nonce, payment, Status::Acknowledged);
+                (false, Ok(payment.compute_hash()))
             }
-            match outcome {
-                Outcome::Accepted { .. } => {
-                    history.raise_status(nonce, payment, Status::Acknowledged);
-                    (false, Ok(payment.compute_hash()))
+            Outcome::Unknown(problem) => (false, Err(report_unknown(&problem))),
+            // The transaction can be an earlier attempt of this call, also one of another process.
+            Outcome::NonceUsed(error) => {
+                // No nonce below a chosen one or a recent count is free, so the count lags.
+                if !payment.call_id.has_own_nonce || nonce <= history.record_count(0) {
+                    history.record_count(nonce.saturating_add(1));
                 }
-                Outcome::Unknown(problem) => (false, Err(report_unknown(&problem))),
-                // The transaction can be an earlier attempt of this call, also one of another process.
-                Outcome::NonceUsed(error) => {
-                    // The gateway chooses a nonce only above used ones, so the count lags.
-                    if !payment.call_id.has_own_nonce {
-                        history.record_count(nonce.saturating_add(1));
-                    }
-                    let owner = format!("this or another transaction ({})", error.get_message());
-                    (
-                        history.record_refusal(nonce, payment),
-                        Err(RpcError::nonce_used(nonce, owner)),
-                    )
-                }
-                Outcome::Refused(error) => match history.record_refusal(nonce, payment) {
-                    true => (true, Err(error)),
-                    false => (false, Err(report_unknown(error.get_message()))),
-                },
+                let owner = format!("this or another transaction ({})", error.get_message());
+                (history.record_refusal(nonce, payment), Err(RpcError::nonce_used(nonce, owner)))
             }
-        };
-        // After a failure, the file still has the transmission, with an unknown outcome.
-        drop(self.history.save_nonce(nonce).await);
-        result
+            Outcome::Refused(error) => match history.record_refusal(nonce, payment) {
+                true => (true, Err(error)),
+                false => (false, Err(report_unknown(error.get_message()))),
+            },
+        }
     }
 }

@@ -1,0 +1,167 @@
+"""No history file, kill or disconnect makes the gateway send an unrequested transaction."""
+
+import functools
+import resource
+import subprocess
+import threading
+import time
+
+import pytest
+import requests
+from chains import ETHER
+from faulty_node import INTERNAL_ERROR, TOKEN, RestartableGateway, lose_request
+from gateway_service import HIGH_FEES, SEND
+from processes import start_anvil
+
+
+def assert_next_payment_is_alone(service):
+    """A new payment succeeds with nonce 0, and is the account's only transaction."""
+    service.chain.provider.make_request("anvil_setBalance", [service.sender, hex(100 * ETHER)])
+    withdrawal = service.build_withdrawal()
+    service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+    assert service.chain.eth.get_transaction_count(service.sender, "pending") == 1
+
+
+def build_unfunded_withdrawal(service):
+    service.chain.provider.make_request("anvil_setBalance", [service.sender, hex(ETHER)])
+    return service.build_withdrawal(4 * ETHER, gas=hex(21_000))
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_unanswered_batch_pays_once(service, is_killed):
+    """The first send gets HTTP 502. During the second, the gateway or the connection ends."""
+    withdrawals, sends = [service.build_withdrawal() for _ in range(2)], []
+    is_disconnected = threading.Event()
+
+    def fail_send(call, _forward_call):
+        sends.append(call)
+        if len(sends) == 2:
+            service.gateway.process.kill() if is_killed else is_disconnected.wait(10)
+        return 502
+
+    service.node.handlers[SEND] = fail_send
+    calls = [{"id": 1, "method": "eth_sendTransaction", "params": [w]} for w in withdrawals]
+    with pytest.raises(requests.RequestException):
+        requests.post(f"{service.gateway.url}/ethereum", json=calls, auth=("", TOKEN), timeout=6)
+    time.sleep(0.5)
+    service.node.handlers.clear()
+    is_disconnected.set()
+    assert len(sends) == 2
+    if is_killed:
+        service.restart_gateway(keeps_history=True)
+    else:
+        data = service.expect_error(withdrawals[0], -32002, "nonce_blocked")
+        cancellation = service.build_withdrawal(0, to=service.sender, **HIGH_FEES)
+        service.withdraw_with_retries(cancellation | {"nonce": data["blocking_nonce"]})
+    hashes = [service.send_transaction(fields)["result"] for fields in withdrawals]
+    service.assert_paid_once(withdrawals, hashes)
+
+
+@pytest.mark.parametrize("fields", [{}, {"nonce": 0}])
+def test_killed_call_is_neither_sent_nor_blocks_its_nonce(service, fields):
+    service.kill_during_send(service.build_withdrawal(**fields))
+    assert "result" in service.gateway.call_method(
+        "eth_signTransaction", service.build_withdrawal()
+    )
+    assert service.chain.eth.get_transaction_count(service.sender, "pending") == 0
+    withdrawal = service.build_withdrawal(**fields)
+    service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+
+
+@pytest.mark.parametrize("service", [3], indirect=True)
+def test_blocking_payment_is_never_cancelled(service):
+    service.node.faults[SEND] = lambda _: INTERNAL_ERROR
+    data = service.expect_error(service.build_withdrawal(), -32002, "outcome_unknown")
+    service.node.failing_transactions.add(data["signed"])
+    for _ in range(2):
+        service.gateway.call_method("eth_signTransaction", service.build_withdrawal())
+        service.expect_error(service.build_withdrawal(), -32002, "nonce_blocked")
+        time.sleep(3.2)
+    assert service.chain.eth.get_transaction_count(service.sender, "pending") == 0
+
+
+def test_unknown_outcome_reserves_its_nonce_after_a_restart(service):
+    service.node.faults[SEND] = lose_request
+    withdrawals = [service.build_withdrawal() for _ in range(2)]
+    data = service.expect_error(withdrawals[0], -32002, "outcome_unknown")
+    service.restart_gateway(keeps_history=True)
+    assert service.expect_error(withdrawals[1], -32002, "nonce_blocked")["blocking_nonce"] == 0
+    assert service.chain.eth.get_transaction_count(service.sender, "pending") == 0
+    hashes = [service.withdraw_with_retries(w) for w in (data["transaction"], withdrawals[1])]
+    service.assert_paid_once(withdrawals, hashes)
+
+
+def test_payment_on_a_fork_is_not_sent_to_the_real_chain(service):
+    snapshot_id = service.chain.provider.make_request("evm_snapshot", [])["result"]
+    service.withdraw_with_retries(service.build_withdrawal())
+    service.chain.provider.make_request("evm_revert", [snapshot_id])
+    service.restart_gateway(keeps_history=True)
+    assert_next_payment_is_alone(service)
+
+
+def test_payment_is_not_sent_to_another_chain_with_an_unreadable_genesis_block(service):
+    service.withdraw_with_retries(service.build_withdrawal())
+    with start_anvil() as service.chain:
+        service.node.chain_url = service.chain.provider.endpoint_uri
+        service.node.handlers["eth_getBlockByNumber"] = lambda call, forward_call: (
+            429 if call["params"][0] == "0x0" else forward_call()
+        )
+        service.restart_gateway(keeps_history=True)
+        assert_next_payment_is_alone(service)
+
+
+def test_refused_payment_is_not_sent_after_a_failed_write(service, monkeypatch):
+    # The gateway inherits that SIGXFSZ is ignored, so its writes fail with EFBIG.
+    start_process = functools.partial(subprocess.Popen, restore_signals=False)
+    monkeypatch.setattr(subprocess, "Popen", start_process)
+    service.restart_gateway(keeps_history=True)
+
+    def fill_volume(forward_call):
+        resource.prlimit(service.gateway.process.pid, resource.RLIMIT_FSIZE, (0, -1))
+        return forward_call()
+
+    service.node.faults[SEND] = fill_volume
+    service.expect_error(build_unfunded_withdrawal(service), -32000, "node_refused")
+    service.restart_gateway(keeps_history=True)
+    assert_next_payment_is_alone(service)
+
+
+def test_gateway_that_shares_the_file_sends_no_refused_payment(service):
+    gateway = service.gateway
+    other = RestartableGateway(gateway.options, gateway.environment, gateway.stack)
+    other.start_process()
+
+    def sign_on_other_gateway():
+        other.call_method("eth_signTransaction", service.build_withdrawal(1))
+
+    service.node.faults[SEND] = lambda forward_call: sign_on_other_gateway() or forward_call()
+    service.expect_error(build_unfunded_withdrawal(service), -32000, "node_refused")
+    service.chain.provider.make_request("anvil_setBalance", [service.sender, hex(100 * ETHER)])
+    sign_on_other_gateway()
+    assert_next_payment_is_alone(service)
+
+
+def test_changed_repetition_after_a_restart_replaces_a_refused_payment(service):
+    data = service.expect_error(build_unfunded_withdrawal(service), -32000, "node_refused")
+    service.restart_gateway()
+    withdrawal = data["transaction"] | {"value": hex(1)}
+    assert "result" in service.send_transaction(withdrawal)
+    assert service.chain.eth.get_balance(service.chain.to_checksum_address(withdrawal["to"])) == 1
+
+
+@pytest.mark.parametrize("fault", ["no_directory", "no_access", "full_volume"])
+def test_gateway_pays_without_the_default_history_file(service, monkeypatch, fault):
+    for path in service.history_directory.glob("gateway-history.*"):
+        path.unlink()
+    path = service.history_directory / "gateway-history.sqlite"
+    # Permissions would not stop root.
+    if fault == "no_directory":
+        path.symlink_to("absent/file")
+    elif fault == "no_access":
+        path.mkdir()
+    else:
+        set_limit = functools.partial(resource.setrlimit, resource.RLIMIT_FSIZE, (0, -1))
+        options = {"restore_signals": False, "preexec_fn": set_limit}
+        monkeypatch.setattr(subprocess, "Popen", functools.partial(subprocess.Popen, **options))
+    service.restart_gateway(keeps_history=True)
+    assert_next_payment_is_alone(service)
