@@ -41,6 +41,6 @@ Two more resends are removed:
 - A start without the file, or beside a node whose lookups lag too, can reuse a nonce: `test_restart_without_the_history_reuses_no_nonce`.
 - `test_permanent_internal_error_blocks_no_other_payment`.
 
-The gateway cannot see a response that is lost after its write, so it resends that payment as if the caller had got `outcome_unknown`. That has no test.
+The gateway cannot see a response that is lost after its write, so it resends that payment as if the caller had got `outcome_unknown`. A new call then pays twice: `test_new_call_after_a_lost_error_response_pays_once`.
 
 **Test.** `test_nonce_model.py` retries a killed call as a new one, and checks that each process sends only what a call to it has requested. A killed send is lost in that model.

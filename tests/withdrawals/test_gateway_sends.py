@@ -510,3 +510,16 @@ def test_late_delivery_of_a_killed_call_replaces_no_payment(service):
     forward_call()
     if not service.chain.provider.make_request(LOOKUP, [transaction_hash])["result"]:
         raise KnownIssueError("the killed call's payment has replaced the acknowledged one")
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_new_call_after_a_lost_error_response_pays_once(service):
+    service.node.faults[SEND] = lose_request
+    withdrawal = service.build_withdrawal()
+    # The caller never reads this response, and its lookup finds no payment.
+    service.expect_error(withdrawal, -32002, "outcome_unknown")
+    assert service.chain.eth.get_transaction_count(service.sender, "pending") == 0
+    service.send_transaction(withdrawal)
+    service.chain.provider.make_request("evm_mine", [])
+    if service.chain.eth.get_balance(withdrawal["to"]) > ETHER:
+        raise KnownIssueError("the resend and the new call have both paid")
