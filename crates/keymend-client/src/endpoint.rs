@@ -483,6 +483,10 @@ impl Endpoint {
     }
 
     fn start_probe(self: &Arc<Self>, health: &mut Health) {
+        self.spawn_probe(health, true);
+    }
+
+    fn spawn_probe(self: &Arc<Self>, health: &mut Health, may_probe_zone: bool) {
         if health.probe.as_ref().is_none_or(JoinHandle::is_finished) {
             let now = Instant::now();
             health.probed_at.get_or_insert(now);
@@ -492,7 +496,7 @@ impl Endpoint {
                 tokio::select! {
                     biased;
                     () = endpoint.run_probe() => {}
-                    never = endpoint.probe_zone_after_silence(now) => match never {},
+                    never = endpoint.probe_zone_after_silence(now), if may_probe_zone => match never {},
                 }
                 endpoint.health.lock().probe = None;
                 endpoint.probe_progress.notify_waiters();
@@ -502,10 +506,13 @@ impl Endpoint {
 
     /// S5: if the node falls silent after `probed_at`, probes the connected nodes of its zone. A client
     /// with few calls would otherwise find a zone's failure node by node, each time with a slow call.
+    ///
+    /// S6: those probes cause no further ones, and neither does a silence that a late timer explains.
     async fn probe_zone_after_silence(&self, probed_at: Instant) -> Infallible {
         let silence_timeout = self.health.lock().get_silence_timeout();
         sleep_until(probed_at + silence_timeout).await;
-        let is_new_silence = self.health.lock().probed_at == Some(probed_at);
+        let is_new_silence = self.health.lock().probed_at == Some(probed_at)
+            && probed_at.elapsed() < silence_timeout + SILENCE_TIMEOUT / 4;
         let view =
             self.cluster.upgrade().filter(|_| is_new_silence).map(|cluster| cluster.get_view());
         if let Some(view) = view {
@@ -515,7 +522,7 @@ impl Endpoint {
             {
                 let mut health = other.health.lock();
                 if health.last_answer < Some(probed_at) && health.get_open_connection().is_some() {
-                    other.start_probe(&mut health);
+                    other.spawn_probe(&mut health, false);
                 }
             }
         }
@@ -652,6 +659,26 @@ mod tests {
         cluster.shared.set_paused(holders[2..].to_vec());
         client.sign(arguments).await.unwrap_err();
         assert!(cluster.get_log().iter().all(|(node_id, _)| holders[2..].contains(node_id)));
+    }
+
+    /// S6
+    #[tokio::test(start_paused = true)]
+    async fn probes_no_zone_while_its_own_timers_are_late() {
+        for is_late in [false, true] {
+            let cluster = MockCluster::start().await;
+            let client = cluster.create_client();
+            client.connect_all().await;
+            sleep(Duration::from_secs(1)).await;
+            let endpoints = client.shared.cluster.get_view().endpoints.clone();
+            cluster.shared.set_paused(endpoints.keys().copied().collect());
+            endpoints[&NodeId(1)].request_probe();
+            if is_late {
+                tokio::time::advance(Duration::from_millis(100)).await;
+            }
+            sleep(Duration::from_millis(100)).await;
+            let probed = endpoints.values().filter(|other| other.health.lock().probe.is_some());
+            assert_eq!(probed.count() == 1, is_late);
+        }
     }
 
     /// S6
