@@ -55,6 +55,34 @@ requests waited for about 4,000 VOLEs, and the slowest took 439 ms. The new ones
 By themselves, with 48 nodes on 24 cores and one run each: the ticks, the seeds and the setups' pause made a zone ready after 3.5 s, and the ranges and the catalog's order after 2.7 s.
 In the simulator, a zone of 4 among 12 nodes is ready after 36 ms, and has its seeds 4 to 10 ms after its last start.
 
+### Separate machines
+
+One run each on different hosts with IFMA, at 4,000 signatures/s. No request was late during the rebuild in the second.
+
+| The zone's 16 nodes | 6f5ce54e | ba1d1eef | Target |
+|---|---|---|---|
+| Have their shares, s | 0.9 to 3.9 | 0.58 to 0.97 | **0.4, missed** |
+| Are ready, s | 8 to 20 | 1.43 to 1.95 | **1.5, missed by the slower ones** |
+
+A typical replacement then serves after 0.16 s, and stores its first share after 0.4 s. Until then its event loop waits for a core 2 to 3 times as long as it runs; we did not establish for what.
+Its background thread then runs for about 0.2 s to check the shares and for 0.3 to 0.5 s to build the setups, and waits for a core for a third as long. So what remains is mostly work on one thread.
+
+### One idle machine
+
+32 EPYC cores without IFMA, at 6f5ce54e and 52a0d492, which also has other changes. The commits alternated.
+
+| Scenario | | 6f5ce54e | 52a0d492 |
+|---|---|---|---|
+| `zone-rebuild-burst`, cut to 16 s, with keys dealt offline | Late | 1; 0; 0 | **16**; 0; 0 |
+| | Shares, s | 2.8; 3.0; 2.3 | 2.6; 2.4; 2.8 |
+| | Ready, s | 10.6; 10.3; 10.5 | 4.2; 4.0; 4.1 |
+| `large/zone-restart` on 22 cores, with library arithmetic | Late; maximum, ms | 0; 153, 187, 133 | 0; 185, 191, 152 |
+| `gray-failures/zone-faults-in-turn` | Late | Not run | 0; 0; 0 |
+| | Shares, s | Not run | 2.75; 2.79; 2.49, of 3 allowed |
+| | Ready, s | Not run | 4.9; 5.8; 5.1 |
+
+In both failed runs, the first late request began within 40 ms of the zone's destruction, 4 s before its return. The times of the other 15 were not recorded.
+
 ## What failed, and wrong guesses
 
 - **No pause after a job that took at most twice its CPU time.** It was built, and dropped after a look at the separate machines' scheduler statistics: there a background thread waits 1 to 3 times as long as it runs
