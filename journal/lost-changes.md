@@ -16,16 +16,29 @@ So the cancellation had to reach the nodes by any means, and was allowed to skip
 |---|---|
 | None, because the nodes have a signed record that outranks it | With its entry, so that it holds back nothing |
 | It revokes, disables or freezes | Always, also without its entry |
+| It revokes operators: a rotation | With its entry, and so with the destructions that it carries. The holders make those reversible for another period |
 | Any other that can be undone: a grant, an enabling, a schedule, a layout | Unless the nodes have a change of the same subject that is no ancestor of its entry |
-| One that cannot be undone: a key becomes destroyed, a running node is fenced, a key has fewer than 3 shares | Only if the running command asks for the same: `key destroy` of those keys, `--fence-running`, `--accept-key-loss` |
+| One that cannot be undone: any other key becomes destroyed, a running node is fenced, a key has fewer than 3 shares | Only if the running command asks for the same: `key destroy` of those keys, `--fence-running`, `--accept-key-loss` |
 
-Whatever is not delivered is named, and the command exits with 1.
+Whatever is not delivered is named, and the command exits with 1. So is each key that becomes destroyed with a rotation.
+
+The holders have the second half of the rule, because a command controls only its own deliveries:
+**a holder whose process started after the submission of a destruction that it lacked counts the waiting period again, from its receipt of that destruction.**
 
 ## Argument
 
-**No key is erased after a cancellation.** A key becomes destroyed on the nodes only during a `key destroy` of that key. The check compares the key's status before and after the whole delivery, so a destruction passes
+**No key is erased within a period of a lost destruction's arrival.** A restore starts every process, after the submission of every lost change. So each restored holder that lacks the destruction finds it late,
+whether it comes from a command, a cluster file or a peer. A certificate needs 3 votes, and each vote needs the voter's own count. The receipt is stored under the destruction's digest; if a crash loses it, the next start makes the destruction late again.
+An ordinary destruction reaches processes that ran at its submission, so its timing is unchanged. Up to 2 holders that were down then erase by the others' certificate.
+
+**Without a rotation, a command erases no key after a cancellation.** A period only helps if somebody uses it, so commands still withhold what they can. A key becomes destroyed on the nodes only during a `key destroy` of that key. The check compares the key's status before and after the whole delivery, so a destruction passes
 if the nodes or the same delivery have its cancellation. No other file matters, so an undelivered cancellation leaves a scheduled key, and never an erased one.
 If the restored disks themselves have the destruction, the holders erase as soon as all run. A cancellation then passes although the nodes have the destruction, or the command says that the key can be erased.
+
+**A destruction holds back no rotation.** The first version of this argument missed that withholding is not always the safe side: the retired operators stayed in power, and the new ones could revoke nothing.
+It also checked only the destructions of the delivery, but a rotation can omit the nodes' cancellation of an earlier one. The command now compares all key statuses. An omitted cancellation prevents the erasure (T6), and the status needs another `key enable`.
+
+**A forced destruction needs the nodes' own files.** Without a quorum and without a key, `cluster sync` commits nothing, and offers a destruction that has no entry. A node with a log takes that only if the operators have copied it into its cluster file (T12).
 
 **No holder is fenced unasked.** On a delayed route, the checks see a change without its `AcceptKeyLoss` and `AcceptKeyRisk` records, and with those of the running command. So a fencing or retirement passes only if
 it would pass as a new submission with the options of that command. This holds for locks and offline changes too: nothing shows whether they were once in force.
@@ -50,7 +63,8 @@ It runs the real checks and merges, with constructed statuses and votes. The mod
 | No grant outranks a later change | 49 | 1 | 0 |
 
 The one case was real: a lost rotation omits the nodes' later changes from the merged state, so the index of subjects lacked them.
-The 10 were the model's: it took the status for the erasure, which a cancellation prevents even if a rotation has omitted it (T6). The first column still has that definition.
+The 10 were dismissed as the model's, since an omitted cancellation still prevents the erasure (T6). That was wrong: an enabled key became destroyed with exit code 0.
+The model also exempted every history with a rotation from the delivery of revocations. With both corrected, it [failed in 47 cases and in 1](bugs/withheld-destruction-held-back-a-rotation.md).
 
 Adding offline changes and rotations after the restore then found two more bugs, in 15,000 cases:
 
@@ -58,7 +72,7 @@ Adding offline changes and rotations after the restore then found two more bugs,
 - **One grant.** The check merges a lost revocation before its entry, where T13 raises its number above the later grants. Lost grants then seemed outranked, until the entry lowered that number again.
   Only signed numbers now count for that.
 
-120,000 cases now pass. The test has no locks and no layouts, and it reproduces the order of `run_sync_pass` instead of calling it. The tests of `undelivered` and `commits` run the real commands.
+The test has no clocks, no locks and no layouts, and it reproduces the order of `run_sync_pass` instead of calling it. The tests of `undelivered` and `commits` run the real commands.
 
 ## What it replaces
 
@@ -70,12 +84,14 @@ Adding offline changes and rotations after the restore then found two more bugs,
 ## Costs
 
 - `cluster sync` completes no destruction, also none that was made with `--offline`. The operator repeats `key destroy`, which delivers the stored change. Until then, the later entries count as uncommitted.
+- A late destruction is erased one period later, and at least 10 s. That includes an offline one with which the nodes start, and one that 3 holders miss while they are down. Each node stores one more receipt per destruction change.
 - A delayed fencing or retirement that really loses keys needs its command again, or nodes that start with the file.
 - One more stored certificate for each entry with a destruction, a replacement or a retirement.
 
 ## What no rule can do
 
-- A node takes a rotation only with its certificate, or through a retired operator's key. So the new operators' revocations wait while an earlier replacement is withheld. Delivering that replacement would fence a running node.
+- A node takes a rotation only with its certificate, or through a retired operator's key. So the new operators' revocations wait while an earlier replacement is withheld. Delivering that replacement would fence a running node, or lose keys, and no holder can delay a fencing. The new operators stop that node, or repeat `node approve --accept-key-loss`.
 - An older file delivers a grant whose revocation only a newer file has. The newer file ends it in either order.
-- A delivery of several pages that is cut between a destruction and its cancellation leaves the destruction.
-- A node that starts with a file takes all of it. That is the operators' way to overrule these checks. It only [counts a destruction's period again](bugs/start-with-an-older-file-erased-a-key.md).
+- A delivery of several pages that is cut between a destruction and its cancellation leaves the destruction, which the holders delay by one period.
+- A node that starts with a file takes all of it. That is the operators' way to overrule these checks. All holders then [count a destruction's period again](bugs/start-with-an-older-file-erased-a-key.md).
+- Lateness compares the submitter's clock with the node's. It is missed if the submitter's is ahead by more than the time from the destruction to the restore, or if a memory snapshot resumes the process. Holders of 0.2.0-alpha.4 count nothing.

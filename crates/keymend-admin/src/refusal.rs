@@ -126,6 +126,13 @@ pub enum Refusal {
         format_list(key_ids)
     )]
     UnrequestedDestruction { key_ids: Vec<KeyId> },
+    #[error(
+        "with the rotation of the cluster file, key_id {} is DESTROYED on the nodes. The holders \
+         erase it after another waiting period, unless they have a cancellation. To keep it, \
+         synchronize every newer cluster file, or run `keymend key enable` as the new operators",
+        format_list(key_ids)
+    )]
+    RotatedDestruction { key_ids: Vec<KeyId> },
     #[error("the operators have abandoned the entry {entry} with `keymend cluster override-lock`")]
     OverriddenEntry { entry: ChangeDigest },
     #[error(

@@ -19,6 +19,8 @@ use crate::{Error, Overrides, Refusal, Result, get_unix_time_ms};
 pub(super) enum Intent<'a> {
     /// To deliver the cluster file.
     Sync,
+    /// T12: to deliver the cluster file without a commit, while no quorum of nodes serves.
+    ForcedSync,
     /// To submit this change.
     Change(&'a Change),
     /// Neither of these.
@@ -28,6 +30,26 @@ pub(super) enum Intent<'a> {
 impl<'a> Intent<'a> {
     fn get_change(self) -> Option<&'a Change> {
         if let Self::Change(own) = self { Some(own) } else { None }
+    }
+
+    /// Returns the keys that become destroyed if the rotations of `next` follow `state`, except those
+    /// whose status this command sets.
+    pub(super) fn list_rotated_destructions(
+        self,
+        state: &ClusterState,
+        next: &ClusterState,
+    ) -> Vec<KeyId> {
+        if next.get_operator_link() == state.get_operator_link() {
+            return Vec::new();
+        }
+        let mut key_ids = BTreeSet::from_iter(next.get_key_statuses().keys().copied());
+        key_ids.retain(|key_id| becomes_destroyed(key_id, state, next));
+        for record in self.get_change().into_iter().flat_map(Change::get_records) {
+            if let Record::KeyStatus(key) = record {
+                key_ids.remove(&key.key_id);
+            }
+        }
+        Vec::from_iter(key_ids)
     }
 
     /// P10: fails if this command was not asked to destroy all of `key_ids`. An erasure cannot be
@@ -42,6 +64,11 @@ impl<'a> Intent<'a> {
         ensure!(key_ids.is_empty(), Refusal::UnrequestedDestruction { key_ids });
         Ok(())
     }
+}
+
+pub(super) fn becomes_destroyed(key_id: &KeyId, state: &ClusterState, next: &ClusterState) -> bool {
+    next.get_key_status(key_id) == KeyStatus::Destroyed
+        && state.get_key_status(key_id) != KeyStatus::Destroyed
 }
 
 pub(super) fn list_destroyed_keys(change: &Change) -> impl Iterator<Item = KeyId> {
@@ -106,7 +133,11 @@ impl Session {
         intent: Intent<'_>,
     ) -> Result<()> {
         // A lost entry's destruction can be cancelled by a later entry of the same delivery.
-        if !matches!(route, Route::LostEntry { .. }) {
+        // T12: a node with a log takes a forced one only from its own cluster file.
+        let is_forced = matches!(intent, Intent::ForcedSync)
+            && route == (Route::ClusterFile { was_committed: false })
+            && !predecessors.state.get_log_heads().is_empty();
+        if !matches!(route, Route::LostEntry { .. }) && !is_forced {
             intent.check_destructions(list_destroyed_keys(change))?;
         }
         let mut snapshot = self.create_snapshot();

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keymend_types::cluster::{Admission, Change, ClusterState, KeyStatus, Record, SignedChange};
-use keymend_types::{ChangeDigest, KeyId};
+use keymend_types::ChangeDigest;
+use keymend_types::cluster::{Admission, Change, ClusterState, Record, SignedChange};
 
 use super::Session;
-use super::delayed::{Intent, list_destroyed_keys};
+use super::delayed::{Intent, becomes_destroyed, list_destroyed_keys};
 use super::withheld::is_replacement;
 use crate::Refusal;
 use crate::checks::{Predecessors, Route};
@@ -30,7 +30,8 @@ impl Session {
     /// Selects the certified entries that `nodes` lack and that can be delivered.
     ///
     /// P10: together they destroy no key that `intent` does not name. So a destruction passes if the
-    /// nodes or a deliverable entry have its cancellation.
+    /// nodes or a deliverable entry have its cancellation. It also passes with a rotation that carries
+    /// it, because that revokes operators. The holders then count its waiting period again.
     pub(super) async fn select_file_entries(
         &self,
         nodes: &Self,
@@ -39,14 +40,14 @@ impl Session {
         let (node_state, mut withheld) = (nodes.get_state(), BTreeMap::new());
         loop {
             let checked = self.check_file_entries(nodes, intent, withheld.clone()).await;
-            let becomes_destroyed = |key_id: &KeyId| {
-                checked.predecessors.state.get_key_status(key_id) == KeyStatus::Destroyed
-                    && node_state.get_key_status(key_id) != KeyStatus::Destroyed
-            };
-            let initial_count = withheld.len();
-            for signed in &checked.items {
+            let (state, initial_count) = (&checked.predecessors.state, withheld.len());
+            let is_rotated = state.get_operator_link() != node_state.get_operator_link();
+            let precedes_rotation =
+                |signed: &&SignedChange| is_rotated && state.is_carried(&signed.compute_digest());
+            for signed in checked.items.iter().filter(|signed| !precedes_rotation(signed)) {
                 let Ok(change) = signed.parse_body() else { continue };
-                let key_ids = list_destroyed_keys(&change).filter(becomes_destroyed);
+                let key_ids = list_destroyed_keys(&change)
+                    .filter(|key_id| becomes_destroyed(key_id, &node_state, state));
                 if let Err(refusal) = intent.check_destructions(key_ids) {
                     withheld.insert(signed.compute_digest(), refusal.to_string());
                 }

@@ -12,8 +12,9 @@ use super::withheld::FileChanges;
 use super::{Delivery, Session};
 use crate::checks::preconditions::check_expiry;
 use crate::operator_key::find_operator_key;
+use crate::snapshot::{check_quorum, is_serving};
 use crate::text::{format_error, format_list};
-use crate::{OperatorKey, Result, get_unix_time_ms};
+use crate::{Error, OperatorKey, Refusal, Result, get_unix_time_ms};
 
 /// The changes that the voters lack are split into entries of this length, unless one is longer.
 const MAX_ENTRY_BYTES: usize = keymend_api::MAX_BODY_BYTES / 4;
@@ -25,17 +26,19 @@ impl Session {
     ///
     /// The result is an error unless every node then has the state of the cluster file.
     pub async fn sync_nodes(&self, keys: &[impl OperatorKey]) -> (Delivery, Result<()>) {
-        self.run_sync_passes(keys, Intent::Sync).await
+        let is_forced = keys.is_empty()
+            && check_quorum(&self.get_state(), self.get_cluster_status(), is_serving).is_err();
+        self.run_sync_passes(keys, if is_forced { Intent::ForcedSync } else { Intent::Sync }).await
     }
 
     /// P10: like [`Self::sync_nodes`], but also delivers the cluster file's destructions of the keys
-    /// that `destruction` destroys. That change itself is not submitted.
-    pub async fn repeat_destruction(
+    /// that `change` destroys, and its fencings whose risk `change` accepts. `change` is not submitted.
+    pub async fn repeat_change(
         &self,
-        destruction: &Change,
+        change: &Change,
         keys: &[impl OperatorKey],
     ) -> (Delivery, Result<()>) {
-        self.run_sync_passes(keys, Intent::Change(destruction)).await
+        self.run_sync_passes(keys, Intent::Change(change)).await
     }
 
     async fn run_sync_passes(
@@ -80,23 +83,39 @@ impl Session {
                 self.report_note(describe_locked_entries(&locked_entries));
             }
         }
-        if let (Err(error), false) = (&commit_result, file_changes.withheld.is_empty()) {
+        let mut causes =
+            [file_changes.require_deliverable(), file_changes.require_no_destruction()]
+                .into_iter()
+                .filter_map(Result::err);
+        let refusal = causes.next();
+        causes.for_each(|error| self.report_warning(error));
+        // Any other error of the commit is a consequence of nodes that lack the state.
+        let is_lock_failed =
+            matches!(commit_result, Err(Error::Refused(Refusal::FailedLock { .. })));
+        let mut results = [delivery.check_nodes(|_| true), commit_result];
+        if let (Err(error), true) = (&results[1], refusal.is_some()) {
             self.report_warning(format_error(error));
+        }
+        if is_lock_failed {
+            results.reverse();
         }
         self.report_undelivered_restrictions(&file_changes);
         let result = (session.save_state())
-            .and_then(|()| file_changes.require_deliverable())
+            .and_then(|()| refusal.map_or(Ok(()), Err))
             .and_then(|()| session.check_dropped_changes(None))
             .and_then(|()| sender.check_early_restrictions(previous))
-            .and_then(|()| delivery.check_nodes(|_| true))
-            .and(commit_result)
+            .and(results.into_iter().collect::<Result<()>>())
             .and_then(|()| session.check_downloads());
         (delivery, result)
     }
 
     /// Like [`Self::sync_nodes`] without a key, but only `node_ids` must store the state.
     pub async fn deliver_to_nodes(&self, node_ids: &[NodeId]) -> Result<()> {
-        self.check_file_changes(Intent::Other).await.require_deliverable()?;
+        let file_changes = self.check_file_changes(Intent::Other).await;
+        file_changes.require_deliverable()?;
+        if let Err(error) = file_changes.require_no_destruction() {
+            self.report_warning(error);
+        }
         self.deliver_state(None).await.check_nodes(|node_id| node_ids.contains(node_id))
     }
 
@@ -193,7 +212,7 @@ impl Session {
             if find_operator_key(keys, state.get_operators()).is_none() {
                 let message =
                     "it needs `keymend cluster sync --operator-key FILE` by a new operator";
-                return Err(crate::Error::Incomplete(message.into()));
+                return Err(Error::Incomplete(message.into()));
             }
             self.commit_changes(Vec::new(), Origin::ClusterFile, Intent::Other, keys).await?;
             self.deliver_state(None).await;

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_client::Client;
+use keymend_crypto::identity::PublicKey;
 use keymend_types::cluster::{Change, ClusterState, KeyStatus, Record, SignedChange};
-use keymend_types::{ChangeDigest, KeyId};
+use keymend_types::{ChangeDigest, KeyId, NodeId};
 
 use super::ancestry::Ancestry;
 use super::delayed::Intent;
@@ -26,6 +27,9 @@ pub(super) struct FileChanges {
     dropped_entries: BTreeSet<ChangeDigest>,
     /// A committed change that only a certificate of `dropped_entries` can deliver.
     dependent_change: Option<ChangeDigest>,
+    /// P10: the keys that become destroyed with a rotation, which carries their destruction or omits
+    /// their cancellation.
+    destroyed_keys: Vec<KeyId>,
     /// The other changes, if they need a new entry.
     pub(super) undelivered: Vec<SignedChange>,
     /// A session with what the nodes have, and with the deliverable entries and restrictions. It is
@@ -40,6 +44,13 @@ impl FileChanges {
             return Ok(());
         }
         Err(Refusal::WithheldChanges { reasons: self.describe_reasons() }.into())
+    }
+
+    /// Fails if the delivery destroys a key that the command does not name.
+    pub(super) fn require_no_destruction(&self) -> Result<()> {
+        let key_ids = self.destroyed_keys.clone();
+        ensure!(key_ids.is_empty(), Refusal::RotatedDestruction { key_ids });
+        Ok(())
     }
 
     /// Fails if the deletion of the withheld changes would lose another, committed one.
@@ -88,6 +99,13 @@ fn list_cancellation_keys(change: &Change) -> Vec<KeyId> {
         _ => Some(None),
     });
     key_ids.collect::<Option<_>>().unwrap_or_default()
+}
+
+fn has_incarnations(state: &ClusterState, public_keys: &BTreeMap<NodeId, PublicKey>) -> bool {
+    public_keys.iter().all(|(node_id, public_key)| {
+        let current = state.get_current_incarnation(*node_id);
+        current.is_some_and(|(incarnation, _)| incarnation.public_key == *public_key)
+    })
 }
 
 /// Returns whether `change` replaces or moves nodes, and so needs no commit (T12).
@@ -160,8 +178,11 @@ impl Session {
             (!is_restriction(signed), signed.submission.map(|signature| signature.submitted_at_ms))
         });
         items.extend(undelivered.iter().take_while(|signed| is_restriction(signed)).cloned());
+        let destroyed_keys =
+            intent.list_rotated_destructions(&nodes.get_state(), &predecessors.state);
         nodes.client.merge_changes(&items);
         FileChanges {
+            destroyed_keys,
             withheld,
             dropped_entries,
             dependent_change,
@@ -285,6 +306,28 @@ impl Session {
         };
         are_destroyed(&self.get_state())
             && self.build_node_state().is_some_and(|state| !are_destroyed(&state))
+    }
+
+    /// T8: returns whether the cluster file has a committed approval of each of `public_keys` as the
+    /// current incarnation of its node, and the nodes lack one of those.
+    pub fn has_undelivered_replacement(&self, public_keys: &BTreeMap<NodeId, PublicKey>) -> bool {
+        let state = self.get_state();
+        let mut uncommitted = state.list_uncommitted_changes();
+        has_incarnations(&state, public_keys)
+            && !uncommitted
+                .any(|(_, signed)| signed.parse_body().is_ok_and(|change| is_replacement(&change)))
+            && self.build_node_state().is_some_and(|state| !has_incarnations(&state, public_keys))
+    }
+
+    /// Returns whether the merged state has a rotation that the nodes lack.
+    pub fn has_undelivered_rotation(&self) -> bool {
+        (self.build_node_state())
+            .is_some_and(|state| state.get_operator_link() != self.get_state().get_operator_link())
+    }
+
+    /// Returns whether the merged state has each of `public_keys` as the current incarnation of its node.
+    pub fn has_incarnations(&self, public_keys: &BTreeMap<NodeId, PublicKey>) -> bool {
+        has_incarnations(&self.get_state(), public_keys)
     }
 
     /// Returns the state without the changes that only the cluster file has, if there are any.

@@ -165,7 +165,6 @@ impl ClusterStore {
         }
         state.add_omissions(&recent);
         let accepted = file.merge_into(&mut state)?;
-        state.restart_waiting_periods(&accepted);
         let mut file_changes =
             if base.is_empty() { state.list_portable_changes() } else { accepted };
         let needs_rewrite = has_appends || !is_base_verified || !file_changes.is_empty();
@@ -342,6 +341,7 @@ mod tests {
     }
 
     /// P10: a newer cluster file can have the cancellation, which then has a whole period to arrive.
+    /// The receipt of the schedule is among the appends, which a crash during the first start retains.
     #[test]
     fn destruction_of_the_cluster_file_restarts_the_waiting_period() {
         use keymend_protocol::cluster::KeyStatus;
@@ -361,12 +361,22 @@ mod tests {
             let receipt = state.record_schedule_receipt(&key_id, 5000).unwrap();
             store.queue_changes(&[receipt.encode_record()]);
             let destruction = apply_status(&mut file_state, KeyStatus::Destroyed);
-            store.queue_changes(if is_stored { &destruction } else { &[] });
+            if is_stored {
+                store.queue_changes(&state.merge_changes(&destruction).accepted);
+                let receipt = state.record_destruction_receipt(&key_id, 0, 6000).unwrap();
+                store.queue_changes(&[receipt.encode_record()]);
+            }
             store.write_state(&directory).unwrap();
+            let appends = directory.read_cluster_state(ClusterStatePart::Recent).unwrap().bytes;
             for _ in 0..2 {
-                let (_, state) = ClusterStore::load_state(&directory, file_state.clone()).unwrap();
-                assert!(state.is_key_destroyed(&key_id, 9000));
-                assert_eq!(state.has_counted_waiting_period(&key_id, 9000), is_stored);
+                directory.write_cluster_state(ClusterStatePart::Recent, &appends).unwrap();
+                let (_, mut state) =
+                    ClusterStore::load_state(&directory, file_state.clone()).unwrap();
+                assert!(state.is_key_destroyed(&key_id, 20_000));
+                assert_eq!(state.has_counted_waiting_period(&key_id, 20_000), is_stored);
+                state.record_destruction_receipt(&key_id, 20_000, 20_000);
+                let has_counted = |unix_ms| state.has_counted_waiting_period(&key_id, unix_ms);
+                assert_eq!([29_999, 30_000].map(has_counted), [is_stored, true]);
             }
         }
     }

@@ -80,6 +80,8 @@ pub(crate) struct Erasures {
     scan_cursor: Option<KeyId>,
     /// Whether a scan has begun since the cluster state last changed.
     is_scan_current: bool,
+    /// The time of the first tick.
+    started_at: Option<Instant>,
     /// C4: these are stored once the cluster version allows it.
     unstored_receipts: Vec<ScheduleReceipt>,
     /// The value of [`Self::count_waits`] at the latest tick.
@@ -125,6 +127,10 @@ impl Erasures {
     }
 
     fn scan_key_statuses(&mut self, context: &mut Context) {
+        let (now, unix_ms) = (context.get_now(), context.time.unix_ms);
+        // The monotonic clock keeps this right after a correction of the wall clock.
+        let uptime = now - *self.started_at.get_or_insert(now);
+        let started_at_ms = unix_ms.saturating_sub(uptime.as_millis() as u64);
         if self.scan_cursor.is_none() && !std::mem::replace(&mut self.is_scan_current, true) {
             self.scan_cursor = Some(KeyId::MIN);
         }
@@ -135,8 +141,11 @@ impl Erasures {
         self.scan_cursor = key_ids.next();
         drop(key_ids);
         for key_id in slice {
-            let receipt = context.cluster.record_schedule_receipt(&key_id, context.time.unix_ms);
-            self.unstored_receipts.extend(receipt);
+            let receipts = [
+                context.cluster.record_schedule_receipt(&key_id, unix_ms),
+                context.cluster.record_destruction_receipt(&key_id, started_at_ms, unix_ms),
+            ];
+            self.unstored_receipts.extend(receipts.into_iter().flatten());
             self.open_erasure(context, key_id);
         }
     }

@@ -1069,7 +1069,8 @@ fn node_receives_only_the_entries_that_it_lacks_in_pages() {
     cluster.run_for(5 * SECOND);
     commit_enrollments(&mut cluster, 30..60);
     let entries = cluster.get_cluster_state().list_log_changes();
-    assert_eq!(entries.filter(|entry| !entry.approvals.is_empty()).count(), 3);
+    // Those of entry 0, of the replacement and its parent (P10), and of the head.
+    assert_eq!(entries.filter(|entry| !entry.approvals.is_empty()).count(), 4);
     let pages = record_messages(&mut cluster, |_, recipient, message| match message {
         Message::Link(LinkMessage::Changes { changes, .. }) if recipient == NodeId(1) => {
             Some(changes.clone())

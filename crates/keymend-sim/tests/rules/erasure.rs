@@ -456,6 +456,40 @@ fn cancellation_within_the_period_of_a_late_schedule_keeps_the_key() {
     cluster.sign_with_key(holders[0], &key).unwrap();
 }
 
+/// P10: the nodes restart after the submission of the destruction, as in a restore of all disks.
+/// The cancellation can then be in a cluster file that they have yet to get.
+#[test]
+fn destruction_from_before_a_restart_waits_for_another_period() {
+    for is_cancelled in [true, false] {
+        let (mut cluster, key, key_id, holders) = start_with_log();
+        let restart_nodes = |cluster: &mut Cluster| {
+            for node_id in cluster.list_running_nodes() {
+                cluster.cut_power(node_id);
+                cluster.restart_node(node_id);
+            }
+            cluster.wait_until_ready();
+        };
+        assert!(cluster.publish_proposal(&cluster.propose_schedule(key_id, WAITING_PERIOD)));
+        cluster.run_for(2 * WAITING_PERIOD);
+        let destruction = cluster.propose_destruction(key_id);
+        cluster.run_for(SECOND);
+        restart_nodes(&mut cluster);
+        assert!(cluster.publish_proposal(&destruction));
+        cluster.run_for(WAITING_PERIOD / 2);
+        restart_nodes(&mut cluster);
+        cluster.run_for(WAITING_PERIOD / 2 - 20 * SECOND);
+        assert_eq!(count_shares(&cluster, key_id), 5);
+        if is_cancelled {
+            cluster.set_key_status(key_id, KeyStatus::Enabled);
+            cluster.run_for(WAITING_PERIOD);
+            cluster.sign_with_key(holders[0], &key).unwrap();
+        } else {
+            cluster.run_for(30 * SECOND);
+            assert_eq!(count_shares(&cluster, key_id), 0);
+        }
+    }
+}
+
 /// A replacement counts from its own receipt of the schedule, and a certificate needs 3 votes.
 #[test]
 fn only_three_replacements_within_the_period_delay_an_erasure() {

@@ -2,17 +2,22 @@
 //!
 //! A schedule's period is the time from its expiry as a proposal to its `not_before_ms`. It can reach a
 //! node at any later time, so the node counts that period again from its own receipt.
+//!
+//! P10: a destruction is *late* at a node whose process started after its submission, as after a restore.
+//! A cancellation can then be lost too, so the node also counts the period from its receipt of the destruction.
 
 use serde::{Deserialize, Serialize};
 
 use super::shared_map::MutableMap;
-use super::{ChangeError, ClusterState, KeyStatus, Record, SignedChange};
+use super::{ChangeError, ClusterState, KeyStatus, SignedChange};
 use crate::encoding::decode_json_strictly;
 use crate::{ChangeDigest, KeyId};
 
 const RECORD_PREFIX: &str = r#"{"schedule_receipt":"#;
 /// C4: the first release that reads a [`ScheduleReceipt`].
 const RECEIPT_VERSION: &str = "0.2.0-alpha.5";
+/// The count for a late destruction whose schedule has a shorter period.
+const MIN_LATE_PERIOD_MS: u64 = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Schedule {
@@ -23,7 +28,8 @@ pub(super) struct Schedule {
     pub(super) adopted_expiry_ms: Option<u64>,
 }
 
-/// When a node first saw the schedules of a change. It is stored with the cluster state, and never sent.
+/// When a node first saw the schedules or the late destructions of a change, or 0 for other destructions.
+/// It is stored with the cluster state, and never sent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ScheduleReceipt {
     change: ChangeDigest,
@@ -53,7 +59,7 @@ impl SignedChange {
 impl ClusterState {
     /// Returns the highest sequence number of a destruction of `key_id`, even if a cancellation outranks it.
     pub fn find_destruction_sequence(&self, key_id: &KeyId) -> Option<u64> {
-        self.records.destructions.get(key_id).copied()
+        Some(self.records.destructions.get(key_id)?.0)
     }
 
     /// Notes that this node has the present schedule of `key_id` at `unix_ms`. Returns the receipt if it is new.
@@ -71,28 +77,47 @@ impl ClusterState {
         Some(ScheduleReceipt { change, unix_ms })
     }
 
-    /// P10: forgets the receipt of each schedule that a destruction among `changes` completes. They come
-    /// from the node's cluster file, which may precede a cancellation that only a newer file has.
-    pub fn restart_waiting_periods(&mut self, changes: &[SignedChange]) {
-        for change in changes.iter().flat_map(SignedChange::parse_body) {
-            for record in change.get_records() {
-                if let Record::KeyStatus(key) = record
-                    && key.status == KeyStatus::Destroyed
-                    && self.get_key_statuses().get(&key.key_id) == Some(key)
-                    && let Some(schedule) = self.find_schedule(&key.key_id).copied()
-                {
-                    self.schedule_receipts.remove(&schedule.change);
-                }
-            }
+    /// Notes that this node, whose process started at `started_at_ms`, has the winning destruction of
+    /// `key_id` at `unix_ms`. Returns the receipt if it is new.
+    ///
+    /// A receipt that a crash loses makes the destruction late, so it needs no atomic write.
+    pub fn record_destruction_receipt(
+        &mut self,
+        key_id: &KeyId,
+        started_at_ms: u64,
+        unix_ms: u64,
+    ) -> Option<ScheduleReceipt> {
+        let change = self.find_destruction_change(key_id)?;
+        if self.schedule_receipts.contains_key(&change) {
+            return None;
         }
+        let signed = self.changes.get(&change).or_else(|| self.omitted.get(&change));
+        let submission = signed.and_then(|signed| signed.submission);
+        let is_late = submission.is_none_or(|signature| signature.submitted_at_ms < started_at_ms);
+        let unix_ms = if is_late { unix_ms } else { 0 };
+        self.schedule_receipts.insert_value(change, unix_ms);
+        Some(ScheduleReceipt { change, unix_ms })
     }
 
-    /// Returns whether this node has known of the present schedule of `key_id` for its whole period.
+    /// Returns whether this node has known of the present schedule of `key_id` for its whole period,
+    /// and also of its destruction if that is late.
     pub fn has_counted_waiting_period(&self, key_id: &KeyId, unix_ms: u64) -> bool {
+        let get_age_ms = |change: &ChangeDigest| {
+            unix_ms.saturating_sub(*self.schedule_receipts.get(change).unwrap_or(&u64::MAX))
+        };
         self.find_schedule(key_id).is_some_and(|schedule| {
-            let received_at_ms = self.schedule_receipts.get(&schedule.change).unwrap_or(&u64::MAX);
-            unix_ms.saturating_sub(*received_at_ms) >= self.get_period_ms(schedule)
+            let period_ms = self.get_period_ms(schedule);
+            get_age_ms(&schedule.change) >= period_ms
+                && (self.find_destruction_change(key_id))
+                    .is_none_or(|change| get_age_ms(&change) >= period_ms.max(MIN_LATE_PERIOD_MS))
         })
+    }
+
+    /// Returns the change of the destruction that is the status of `key_id`.
+    fn find_destruction_change(&self, key_id: &KeyId) -> Option<ChangeDigest> {
+        let record = self.records.key_statuses.values.get(key_id)?;
+        let (_, change) = self.records.destructions.get(key_id)?;
+        (record.status == KeyStatus::Destroyed).then_some(*change)
     }
 
     /// C4: returns whether every release that may run in this cluster reads a stored receipt.

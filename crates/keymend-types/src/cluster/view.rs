@@ -51,8 +51,8 @@ pub(super) struct RecordView {
     pub(super) key_statuses: SubjectMap<KeyId, KeyStatusRecord>,
     /// The schedule with the latest `not_before_ms` under each key and sequence number.
     pub(super) schedules: SharedMap<(KeyId, u64), Schedule>,
-    /// The highest sequence number of each key's destructions, the cancelled ones included.
-    pub(super) destructions: SharedMap<KeyId, u64>,
+    /// The highest sequence number of each key's destructions, the cancelled ones included, and its change.
+    pub(super) destructions: SharedMap<KeyId, (u64, ChangeDigest)>,
     pub(super) restrictions: RestrictionTable,
     pub(super) policies: PolicyTable,
     pub(super) freezes: FreezeTable,
@@ -187,7 +187,7 @@ impl RecordView {
                 keep_greater(&mut self.schedules, (record.key_id, record.sequence), schedule);
             }
             KeyStatus::Destroyed => {
-                keep_greater(&mut self.destructions, record.key_id, record.sequence)
+                keep_greater(&mut self.destructions, record.key_id, (record.sequence, change))
             }
             KeyStatus::Enabled | KeyStatus::Disabled => {}
         }

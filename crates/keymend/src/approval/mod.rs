@@ -53,6 +53,17 @@ impl HostArguments {
     }
 }
 
+async fn repeat_change(
+    context: &Context,
+    session: &Session,
+    change: &Change,
+    keys: &[PrivateKey],
+) -> Result<()> {
+    let (delivery, result) = session.repeat_change(change, keys).await;
+    context.output.print_report(&delivery)?;
+    Ok(result?)
+}
+
 /// Submits `signed`, and prints its delivery even if that is incomplete.
 pub async fn submit_change(
     context: &Context,
@@ -209,9 +220,28 @@ impl ApprovalArguments {
         );
         let state = session.get_state();
         let keys = self.add_approvals(&mut state.create_proposal(&change, 0), &state)?;
-        let (delivery, result) = session.repeat_destruction(&change, &keys).await;
-        context.output.print_report(&delivery)?;
-        Ok(result?)
+        repeat_change(context, session, &change, &keys).await
+    }
+
+    /// T8: delivers the replacement that the cluster file has for the nodes of `change`. The risk
+    /// that `change` accepts can exceed the stored one, so this needs a quorum.
+    pub async fn repeat_replacement(
+        &self,
+        context: &Context,
+        session: &Session,
+        change: Change,
+    ) -> Result<()> {
+        let state = session.get_state();
+        let mut signed = state.create_proposal(&change, 0);
+        let keys = self.add_approvals(&mut signed, &state)?;
+        let threshold = state.get_operators().get_threshold();
+        ensure!(
+            !self.dry_run && !self.is_proposal() && signed.approvals.len() >= threshold,
+            "the cluster file has a committed approval of these public keys that the nodes lack; \
+             this command delivers it with the --operator-key of a quorum of {threshold}, and \
+             without a proposal"
+        );
+        repeat_change(context, session, &change, &keys).await
     }
 
     /// P10: neither a withheld change nor the locked destruction of its own keys blocks a cancellation.

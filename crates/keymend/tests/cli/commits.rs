@@ -70,7 +70,7 @@ impl Workspace {
     }
 }
 
-async fn fetch_node_state(cluster: &LocalCluster, node_id: u32) -> ClusterState {
+pub async fn fetch_node_state(cluster: &LocalCluster, node_id: u32) -> ClusterState {
     let client = cluster.create_client(Default::default());
     client.fetch_cluster_state(NodeId(node_id)).await.unwrap().to_state().unwrap()
 }

@@ -225,6 +225,7 @@ pub(super) async fn sync_file(
     // The command also fails if a rotation omits a change of the file that no node enforces.
     let is_file_merged = file.get_changes().keys().all(|digest| nodes.is_omission_known(digest));
     checked.require_deliverable().is_ok()
+        && checked.require_no_destruction().is_ok()
         && is_file_merged
         && nodes.get_digest() == deliverable.get_digest()
 }

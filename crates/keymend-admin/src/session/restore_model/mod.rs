@@ -107,6 +107,19 @@ fn compute_model(actions: &[Action]) -> BTreeMap<Subject, (BTreeSet<Permission>,
     model
 }
 
+/// Returns whether the nodes can refuse the operators of a `lost` action: a `later` rotation has retired
+/// them, or their own rotation follows a replacement, or a grant that a `later` action can outdate.
+fn may_lack_operators(lost: &[Action], later: &[Action]) -> bool {
+    let may_be_withheld = |action: &Action| match action {
+        Action::Replace | Action::ReplaceWithKeyLoss => true,
+        Action::Disable(_) | Action::SetPermissions([]) | Action::Rotate => false,
+        _ => !later.is_empty(),
+    };
+    let rotation_index = lost.iter().rposition(|action| *action == Action::Rotate);
+    later.contains(&Action::Rotate)
+        || lost[..rotation_index.unwrap_or(0)].iter().any(may_be_withheld)
+}
+
 /// Returns the property that the case of `seed` violates, and a description of that case.
 async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str, String)> {
     let rng = &mut StdRng::seed_from_u64(seed);
@@ -122,6 +135,13 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
         (rng.random_range(1..=MAX_HISTORY_LENGTH), rng.random_bool(0.2));
     while history.len() < history_length {
         let actions = if rng.random_bool(0.2) { CLUSTER_ACTIONS } else { &subject_actions };
+        // Random histories rarely have a rotation after a destruction.
+        let actions: &[_] = match (seed % 8, history.len()) {
+            (7, 0) => &[Action::Schedule],
+            (7, 1) => &[Action::Destroy],
+            (7, _) if rng.random_bool(0.4) => &[Action::Rotate],
+            _ => actions,
+        };
         let (action, mut state) = (*actions.choose(rng).unwrap(), files[history.len()].clone());
         let is_offline = ends_offline && history.len() + 1 == history_length;
         if apply_action(&mut state, action, is_offline, &mut unix_ms) {
@@ -162,8 +182,17 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
             true => Ok(()),
             false => Err((property, description.clone())),
         };
+        let is_rotated = nodes.get_operator_link() != previous.get_operator_link();
+        let has_status =
+            |state: &ClusterState| state.get_key_status(&get_key_id(0)) == KeyStatus::Destroyed;
         check(
-            !is_destroyed(&nodes) || is_destroyed(&previous) || was_destroyed,
+            !has_status(&nodes) || has_status(&previous) || (is_rotated && !is_success),
+            "a key becomes destroyed only with a rotation, and the command then fails",
+        )?;
+        // The holders count another period, in which a newer file can deliver its cancellation.
+        let is_erasure_delayed = is_rotated && !later_model.contains_key(&Subject::Key(0));
+        check(
+            !is_destroyed(&nodes) || is_destroyed(&previous) || was_destroyed || is_erasure_delayed,
             "no key is destroyed after a cancellation",
         )?;
         let replaced = list_replaced_nodes(&nodes);
@@ -187,10 +216,7 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
             check(is_restricted || !has_succeeded, "no restriction is lost with exit code 0")?;
             let needs_no_entry =
                 matches!(last_action, Action::Disable(_) | Action::SetPermissions([]))
-                    && !history[backup_index..]
-                        .iter()
-                        .chain(&later)
-                        .any(|action| *action == Action::Rotate);
+                    && !may_lack_operators(&history[backup_index..], &later);
             check(
                 is_restricted || !has_used_newest || !needs_no_entry,
                 "a revocation or disabling is delivered without its entry",

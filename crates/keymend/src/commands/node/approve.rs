@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use keymend_admin::cluster_status::get_node;
-use keymend_admin::{ChangeReport, Error, Session, check_approval, get_unix_time_ms};
+use keymend_admin::{ChangeReport, Error, Refusal, Session, check_approval, get_unix_time_ms};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Change, ClusterState, Incarnation, NodeRecord, Record};
@@ -63,19 +63,40 @@ impl Arguments {
             true => Some(Self::find_published_proposal(&session, &records).await?),
             false => self.from_proposal.clone(),
         };
+        let was_approved = session.has_incarnations(&public_keys);
         let result = if let Some(location) = &location {
             self.approve_matching_proposal(context, &session, location, &records).await
         } else {
             if self.accept_key_loss {
                 records.extend(session.propose_risk_acceptance(&records).await);
             }
-            self.approval.apply_change(context, &session, session.build_change(records)).await
+            let change = session.build_change(records);
+            match self.open_repeating_session(context, &session, &public_keys).await? {
+                Some(complete) => {
+                    session = complete;
+                    self.approval.repeat_replacement(context, &session, change).await
+                }
+                None => self.approval.apply_change(context, &session, change).await,
+            }
         };
-        let state = session.get_state();
-        let is_approved = public_keys.iter().all(|(node_id, public_key)| {
-            let current = state.get_current_incarnation(*node_id);
-            current.is_some_and(|(incarnation, _)| incarnation.public_key == *public_key)
-        });
+        let is_approved = session.has_incarnations(&public_keys);
+        let result = match result {
+            // The submission has finished the locked entry of an interrupted approval of these keys.
+            Err(error)
+                if is_approved
+                    && !was_approved
+                    && matches!(
+                        error.downcast_ref(),
+                        Some(Error::Refused(Refusal::StaleProposal { .. }))
+                    ) =>
+            {
+                let mut node_ids = Vec::from_iter(session.get_state().get_nodes().keys().copied());
+                node_ids.retain(|node_id| !public_keys.contains_key(node_id));
+                let delivery = context.open_session(false).await?.deliver_to_nodes(&node_ids).await;
+                delivery.map_err(Into::into)
+            }
+            result => result,
+        };
         // After an incomplete delivery, the nodes that have the approval can still rebuild the shares.
         let is_delivered = result.as_ref().err().is_none_or(|error| {
             matches!(error.downcast_ref(), Some(Error::Incomplete(_) | Error::ClusterFile(_)))
@@ -87,6 +108,22 @@ impl Arguments {
             }
         }
         result
+    }
+
+    /// Returns a session with the whole cluster file, if a rotation that the nodes lack follows its
+    /// withheld approval of `public_keys`. The nodes would refuse a new approval by those operators.
+    async fn open_repeating_session(
+        &self,
+        context: &Context,
+        session: &Session,
+        public_keys: &BTreeMap<NodeId, PublicKey>,
+    ) -> Result<Option<Session>> {
+        if self.approval.offline || !self.accept_key_loss || !session.has_undelivered_rotation() {
+            return Ok(None);
+        }
+        let mut complete = context.open_session(false).await?;
+        complete.overrides = session.overrides;
+        Ok(complete.has_undelivered_replacement(public_keys).then_some(complete))
     }
 
     fn index_public_keys(&self) -> Result<BTreeMap<NodeId, PublicKey>> {

@@ -149,6 +149,39 @@ async fn certified_replacement_that_only_the_file_has_fences_no_running_node() {
     assert_eq!(cluster.get_exit_status(NodeId(5)), None);
 }
 
+/// T8: 8 of 11 nodes are a quorum. The 3 others have shares of one key.
+#[tokio::test(flavor = "multi_thread")]
+async fn locked_replacement_that_loses_keys_is_named_and_finished_by_its_repetition() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(11).await;
+    let key_id: KeyId = workspace.run_command("key create --scheme ed25519").parse().unwrap();
+    workspace.run_command(SYNC);
+    let state = workspace.load_state();
+    let holders = state.get_newest_layout().unwrap().select_holders(key_id.get_seed());
+    let (mut records, mut node_ids, mut public_keys) = (Vec::new(), Vec::new(), Vec::new());
+    for &node_id in &holders[..3] {
+        let public_key = generate_public_key();
+        records.extend([
+            Record::AcceptKeyLoss(node_id),
+            state.propose_incarnation(node_id, public_key, 1),
+        ]);
+        node_ids.push(node_id.to_string());
+        public_keys.push(const_hex::encode(public_key.0));
+    }
+    leave_lock(&workspace, records).await;
+    for &node_id in &holders[..3] {
+        cluster.kill_node(node_id).await.unwrap();
+    }
+    workspace.expect_error(1, SYNC, "fewer than 3 shares");
+    workspace.run_command(&format!(
+        "node approve {} --public-key {} --accept-key-loss --skip-host-check {APPROVAL}",
+        node_ids.join(","),
+        public_keys.join(",")
+    ));
+    let state = fetch_node_state(&cluster, holders[3].0).await;
+    assert_eq!(state.get_current_incarnation(holders[0]).unwrap().0.number, 2);
+}
+
 /// C4: all nodes have returned to this release since the finalization of a later one was locked.
 #[tokio::test(flavor = "multi_thread")]
 async fn locked_finalization_of_another_release_is_not_finished() {

@@ -498,23 +498,40 @@ async fn offline_cancellation_that_the_destruction_has_passed_is_delivered() {
     workspace.run_command(&format!("sign {key_id} --message 00"));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn lost_expired_policy_holds_before_a_withheld_replacement() {
+async fn check_expired_policy_before_withheld_entry(is_replacement: bool) {
     let workspace = Workspace::new();
     let (cluster, key_id) = start_copied_cluster(&workspace).await;
     let cosigner = workspace.run_command("client keygen cosigner.key");
     workspace.run_command(&format!(
-        "policy set --key {key_id} --cosigner {cosigner} --expires-in 20s {APPROVAL}"
+        "policy set --namespace default --cosigner {cosigner} --expires-in 20s {APPROVAL}"
     ));
     let expiry = Instant::now() + Duration::from_secs(20);
-    workspace.run_command(&build_replacement(&workspace, 1));
+    workspace.run_command(&format!("{} {APPROVAL}", build_enrollment(&workspace, "wallet")));
+    if is_replacement {
+        workspace.run_command(&build_replacement(&workspace, 1));
+    } else {
+        let key = format!("{key_id} {APPROVAL}");
+        workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1ms"));
+        workspace.run_command(&format!("key destroy {key}"));
+    }
     restore_disks(&workspace, &cluster).await;
     tokio::time::sleep_until(expiry).await;
-    workspace.run_with_code(1, &format!("{SYNC} --cluster lost.json"));
+    workspace.expect_error(1, &format!("{SYNC} --cluster lost.json"), "were not delivered");
     assert!(
         workspace.run_command("policy list").contains(&cosigner),
         "a withheld entry holds back an expired policy"
     );
+    assert!(workspace.run_command("client list").contains("wallet"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_expired_policy_holds_before_a_withheld_replacement() {
+    check_expired_policy_before_withheld_entry(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_expired_policy_holds_before_a_withheld_destruction() {
+    check_expired_policy_before_withheld_entry(false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -573,6 +590,85 @@ async fn lost_cancellation_holds_for_a_key_that_was_disabled_before_its_schedule
         keymend_types::cluster::KeyStatus::Destroyed,
         "an older file destroys a key despite its cancellation"
     );
+}
+
+/// The backups precede the destruction, so the shares return. Its schedule's period has ended.
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_destruction_holds_back_no_rotation() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_copied_cluster(&workspace).await;
+    let key = format!("{key_id} {APPROVAL}");
+    workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1ms"));
+    workspace.run_command(&format!("key destroy {key}"));
+    workspace.run_command(&format!("{} {APPROVAL} {NEW_APPROVAL}", build_rotation(&workspace)));
+    workspace.run_command(&format!("client revoke vendor {NEW_APPROVAL}"));
+    restore_disks(&workspace, &cluster).await;
+    workspace.expect_error(1, "cluster sync --cluster lost.json", "`keymend key enable`");
+    workspace.run_command(&format!("key enable {key_id} {NEW_APPROVAL} --cluster lost.json"));
+    assert_eq!(read_client_status(&workspace, "vendor"), "revoked");
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+/// T6: the lost rotation omits the cancellation, which still prevents the erasure.
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_rotation_that_omits_a_cancellation_names_the_key() {
+    let workspace = Workspace::new();
+    let (cluster, key_id, _) = start_scheduled_cluster(&workspace).await;
+    workspace.run_command(&format!("key destroy {key_id} {APPROVAL}"));
+    workspace.write_file("destroyed.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&format!("{} {APPROVAL} {NEW_APPROVAL}", build_rotation(&workspace)));
+    restore_disks(&workspace, &cluster).await;
+    workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
+    workspace.run_command(&format!("{SYNC} --cluster destroyed.json"));
+    workspace.expect_error(1, "cluster sync --cluster lost.json", &key_id);
+    workspace.run_command(&format!("key enable {key_id} {NEW_APPROVAL} --cluster lost.json"));
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+/// Two other nodes are stopped after the restore, so the lost replacement puts the key at risk.
+#[tokio::test(flavor = "multi_thread")]
+async fn new_operators_repeat_a_lost_replacement_that_precedes_their_rotation() {
+    let workspace = Workspace::new();
+    let cluster = lose_replacement_and_rotation(&workspace).await;
+    for node_id in [1, 2, 3] {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    workspace.expect_error(1, "cluster sync --cluster lost.json", "NOT IN FORCE");
+    let state = keymend_api::ClusterFile::load_state(workspace.get_path("lost.json")).unwrap();
+    let public_key = state.get_current_incarnation(NodeId(1)).unwrap().0.public_key;
+    let approve = format!(
+        "node approve 1 --public-key {} --accept-key-loss --skip-host-check --cluster lost.json",
+        const_hex::encode(public_key.0)
+    );
+    let one_key = NEW_APPROVAL.rsplit_once(" --operator-key").unwrap().0;
+    workspace.expect_error(2, &format!("{approve} {one_key}"), "quorum");
+    workspace.run_with_code(4, &format!("{approve} {NEW_APPROVAL}"));
+    let state = crate::commits::fetch_node_state(&cluster, 5).await;
+    let vendor = state.get_clients().values().find(|client| client.name == "vendor").unwrap();
+    assert!(vendor.grants.is_empty(), "the replacement holds back the revocation");
+}
+
+/// T12: the steps of "No quorum of nodes is left" in `docs/reference/procedures.md`.
+#[tokio::test(flavor = "multi_thread")]
+async fn forced_destruction_is_taken_only_from_the_files_of_the_nodes() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(7).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let key = format!("{key_id} {APPROVAL}");
+    workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1ms"));
+    for node_id in [1, 2, 3] {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    workspace.run_with_code(4, &format!("key destroy {key} --force"));
+    for is_copied in [false, true] {
+        if is_copied {
+            (4..=7).for_each(|id| cluster.copy_cluster_file(NodeId(id)).unwrap());
+        }
+        workspace.run_with_code(4, "cluster sync");
+        let state = crate::commits::fetch_node_state(&cluster, 5).await;
+        let status = state.get_key_status(&key_id.parse().unwrap());
+        assert_eq!(status == keymend_types::cluster::KeyStatus::Destroyed, is_copied);
+    }
 }
 
 mod known_issues {
