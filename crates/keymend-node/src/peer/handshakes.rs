@@ -3,14 +3,19 @@
 //! After a partition or a zone's return, a node has hundreds of handshakes at once.
 
 use std::io;
+use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use tokio::time::sleep;
 
 use super::link::Link;
 use super::{Connection, Connector};
 use crate::runtime_thread::{RuntimeThread, spawn_listener};
-use crate::workers::BACKGROUND_NICE_INCREMENT;
+use crate::workers::{BACKGROUND_NICE_INCREMENT, lower_thread_priority};
+
+/// The thread has the process's priority for this long. A new process can sign nothing without its links.
+const STARTUP_DURATION: Duration = Duration::from_secs(2);
 
 /// Runs the handshakes of a [`Connector`] at background priority. Dropping it ends the thread.
 pub(crate) struct HandshakeThread {
@@ -20,7 +25,11 @@ pub(crate) struct HandshakeThread {
 
 impl HandshakeThread {
     pub fn start_thread(connector: Connector) -> io::Result<Self> {
-        let thread = RuntimeThread::start_thread("handshakes", BACKGROUND_NICE_INCREMENT)?;
+        let thread = RuntimeThread::start_thread("handshakes", 0)?;
+        thread.runtime.spawn(async {
+            sleep(STARTUP_DURATION).await;
+            lower_thread_priority(BACKGROUND_NICE_INCREMENT);
+        });
         Ok(Self { connector, thread })
     }
 

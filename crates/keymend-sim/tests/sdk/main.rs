@@ -7,6 +7,7 @@ mod gray_failures;
 mod hot_key;
 mod known_issues;
 mod many_clients;
+mod restart;
 mod server;
 mod simulation;
 

@@ -114,6 +114,12 @@ impl Planner {
         for (version, rank) in entry.get_committed().zip(1..) {
             let methods = self.schemes.list_methods(now, version);
             let method = *methods.last().expect("every scheme has a method for 3 signers");
+            // R9: three new processes would need new setups, whose cost delays the seeds of all keys.
+            if method == Method::EcdsaThree
+                && self.schemes.is_awaiting_seeds(context, &version.record)
+            {
+                return Selection::Delayed;
+            }
             let (mut candidates, silent_count) =
                 self.list_candidates(context, version, method, coordination);
             let version_cost = if Some(version.id) == preferred { 0 } else { VERSION_COST * rank };

@@ -3,7 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use keymend_protocol::Counter;
 use keymend_protocol::message::Message;
+use keymend_protocol::sign::Method;
 use keymend_protocol::sign::five_holder::SeedCursor;
 use keymend_sim::Verdict;
 
@@ -144,4 +146,27 @@ fn restarted_cluster_gets_its_seeds_beside_a_dead_node() {
     }
     let duration = measure_wait(&mut cluster, &node_ids, |node| node.count_triple_seeds() == 45);
     assert!(duration < Duration::from_millis(60), "{duration:?}");
+}
+
+/// R9: two holders start 100 ms after the others, and after the request.
+#[test]
+fn request_after_a_restart_of_all_nodes_waits_for_the_seeds() {
+    let (mut cluster, keys) = start_cluster();
+    let [coordinator, .., fourth, fifth] = keys[0].record.holders;
+    for node_id in cluster.list_nodes() {
+        match [fourth, fifth].contains(&node_id) {
+            true => cluster.crash_node(node_id),
+            false => cluster.restart_node(node_id),
+        }
+    }
+    cluster.run_for(Duration::from_millis(10));
+    let handle = cluster.send_sign_request(coordinator, &keys[0]);
+    cluster.run_for(Duration::from_millis(100));
+    [fourth, fifth].into_iter().for_each(|node_id| cluster.restart_node(node_id));
+    let reply = cluster.wait_for_reply(handle);
+    assert!(reply.result.is_ok() && reply.latency < Duration::from_millis(200), "{reply:?}");
+    let counters = cluster.get_node(coordinator).list_counters();
+    let is_fallback =
+        |(counter, _): &_| matches!(counter, Counter::Attempts(Method::EcdsaThree, _));
+    assert!(!counters.iter().any(is_fallback), "{counters:?}");
 }

@@ -121,6 +121,16 @@ impl FiveHolderState {
 }
 
 impl Schemes {
+    /// Returns whether all holders of `record` seem to have just started, and still lack their seeds.
+    pub(crate) fn is_awaiting_seeds(&self, context: &Context, record: &KeyRecord) -> bool {
+        let has_warmed_up = |holder: &NodeId| {
+            context.peer_health.get(holder).is_some_and(|health| health.is_recovered)
+        };
+        self.five_holder.seeds.is_starting(context.get_now())
+            && !record.holders.iter().any(has_warmed_up)
+            && self.five_holder.find_seed_ids(record).is_none()
+    }
+
     /// Starts the coordinator's round 1. Returns `None` if it lacks a seed or a link.
     pub(in crate::sign) fn start_five_holder_attempt(
         &mut self,

@@ -33,6 +33,8 @@ const BATCH_DELAY: Duration = Duration::from_millis(200);
 /// A new process has no ECDSA setups to sign with meanwhile, and a peer can be late or dead. So its
 /// batches last this long at first, and then a quarter of the time since its first round.
 const INITIAL_BATCH_DELAY: Duration = Duration::from_millis(20);
+/// Afterwards, the holders that have started have their seeds, even on saturated cores.
+const FIRST_SEEDS_TIMEOUT: Duration = Duration::from_millis(400);
 /// S6: this many rounds can follow each other sooner than that. A new process needs 3.
 const ROUND_BURST: u32 = 8;
 /// R9: one slice of about 1 ms examines this many entries, and the next follows after this delay.
@@ -270,6 +272,11 @@ impl Seeds {
             && context.links.get_cell_peers().iter().all(has_answered);
         let delay = if is_due { Duration::ZERO } else { self.get_batch_delay(context) };
         self.start_timer(context, delay);
+    }
+
+    /// Returns whether this process is so new that its first seeds are probably in transit.
+    pub(super) fn is_starting(&self, now: Instant) -> bool {
+        self.first_round_at.is_some_and(|time| now - time < FIRST_SEEDS_TIMEOUT)
     }
 
     fn get_batch_delay(&self, context: &Context) -> Duration {
