@@ -128,7 +128,7 @@ and 109 with 8. It had three faults:
 ## A restart of all nodes
 
 `large/cluster-kill.toml` had 550 late requests in one run on 22 Ice Lake cores, from 3 s after the restart. There were 11,427 five-holder attempts, 8,772 three-holder attempts after a failure, and 24,785 awaited VOLEs.
-So most five-holder attempts seem to fail just after a restart, and the backlog then takes the costly protocol with empty pools. That is not traced, and no earlier commit was run beside it. The 12-node version passed on 16 cores.
+So most five-holder attempts seem to fail just after a restart, and the backlog then takes the costly protocol with empty pools. That guess was wrong: [cluster-restart.md](cluster-restart.md) has the causes. The 12-node version passed on 16 cores.
 
 ## Retries for a key without a quorum
 
