@@ -28,6 +28,16 @@ In a profile of 204 s, the handover's attestations had 10.4 s in `count_attestat
 A member that has the announced row needs only the requester's own attestation. So a former holder now waits 2 ticks and attests alone, with 240 rows, and asks the witnesses from the fourth tick.
 `announced_move_needs_no_attestation_of_other_witnesses` counts 1,250 rows instead of 6,250. What a retirement needs is unchanged, and it can follow the last move about 2 s later.
 
+The same growth with 8,000 keys, of which about 4,000 move, for 14 s and alternately. It includes the added nodes' start. The duration of the moves was not measured.
+
+| Code | Nodes' CPU, s | Peer traffic, MB | Frames, millions |
+|---|---|---|---|
+| a082da2f, LTO | 101; 103 | 639; 594 | 1.63; 1.59 |
+| 6f5ce54e, LTO | 113; 117 | 871; 891 | 1.65; 1.66 |
+| With these changes, without LTO and with frame pointers | 115 | 681 | 1.39 |
+
+So most of the added traffic is gone. The builds differ, so this does not show whether the 13% of CPU time are.
+
 In the simulator, a move has 61 frames for the dealing and its settlement, and 90 for the former holders' queries: each of the 5 asks all 9 other holders.
 Not tried: asking only the new holders. Those answers decide an erasure.
 Two replacements during the moves also sent 49,000 requests of the catalog within a second; the cause was not examined.
