@@ -49,7 +49,10 @@ A zone of 16 among 48 nodes, on 24 cores, requested 2,288 ranges and dismissed 4
 
 **The shares are no faster there.** All answers have arrived after 0.2 to 0.4 s, and the rest is the replacement's checks, on one thread of shared cores.
 
-The three zones of such a cluster, with 12,000 keys and 1,500 signatures/s, then restarted 2.5 s apart, in one run each. The old nodes were not yet ready with all peers when the next zone stopped,
+One replacement among 48 nodes with 60,000 keys, with IFMA and at 1,000 signatures/s, was ready after 0.69, 0.70 and 1.01 s instead of 3.9, 3.7 and 3.2 s.
+**Its catalog was copied later,** after 1.4 to 1.8 s instead of 0.6 to 1.3 s. The slowest signatures took 52, 19 and 28 ms, against 24, 32 and 18.
+
+The three zones of the cluster of 24, with 12,000 keys and 1,500 signatures/s, then restarted 2.5 s apart, in one run each. The old nodes were not yet ready with all peers when the next zone stopped,
 requests waited for about 4,000 VOLEs, and the slowest took 439 ms. The new ones were ready after 0.9 to 1.1 s, requests waited for 8 VOLEs, and the slowest took 63 ms.
 
 By themselves, with 48 nodes on 24 cores and one run each: the ticks, the seeds and the setups' pause made a zone ready after 3.5 s, and the ranges and the catalog's order after 2.7 s.

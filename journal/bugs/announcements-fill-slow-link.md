@@ -12,3 +12,4 @@ once, outside the window that paces the dealings. The phase of the tick decided 
 for each 256 versions. Leaving out the peers that are holders would have saved all of it in a cell of 5, but would have changed K1.
 
 **Test.** `signing_is_timely_on_a_slow_link_after_a_bulk_creation`, in which a request took 1.08 s without the fix.
+With it, 8 runs of the shortened scenario had maxima of 10 to 74 ms, and the whole scenario passed its one run.
