@@ -112,7 +112,7 @@ fn compute_model(actions: &[Action]) -> BTreeMap<Subject, (BTreeSet<Permission>,
 fn may_lack_operators(lost: &[Action], later: &[Action]) -> bool {
     let may_be_withheld = |action: &Action| match action {
         Action::Replace | Action::ReplaceWithKeyLoss => true,
-        Action::Disable(_) | Action::SetPermissions([]) | Action::Rotate => false,
+        Action::Disable(_) | Action::SetPermissions([]) | Action::Destroy | Action::Rotate => false,
         _ => !later.is_empty(),
     };
     let rotation_index = lost.iter().rposition(|action| *action == Action::Rotate);
