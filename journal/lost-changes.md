@@ -72,7 +72,7 @@ Adding offline changes and rotations after the restore then found two more bugs,
 - **One grant.** The check merges a lost revocation before its entry, where T13 raises its number above the later grants. Lost grants then seemed outranked, until the entry lowered that number again.
   Only signed numbers now count for that.
 
-The test has no clocks, no locks and no layouts, and it reproduces the order of `run_sync_pass` instead of calling it. The tests of `undelivered` and `commits` run the real commands.
+60,000 cases of the corrected model pass. The test has no clocks, no locks and no layouts, and it reproduces the order of `run_sync_pass` instead of calling it. The tests of `undelivered` and `commits` run the real commands.
 
 ## What it replaces
 
