@@ -43,6 +43,9 @@ The runs below had 8 or 24 cores of a shared EPYC with IFMA, no LTO, and an outa
 
 With the first three rows' code, the 48 machines had no failure, a backlog of 2.2 s, and late requests for 1.5 s, all from the processes' start.
 
+The final code ran on 24 cores. In two runs of `large/cluster-power-loss.toml`, the backlog took 1.0 and 1.6 s, and **the last late request came at 0.53 and 0.85 s,** with a quarter of the target's cores.
+One run each of `large/cluster-kill.toml`, `small/cluster-kill.toml` and `combined/site-power-loss.toml` passed. The first, at 2,000/s with creations and refreshes, had a backlog of 1.8 s, and late requests until 2.2 s, which the harness excuses until the nodes are ready.
+
 ## What failed
 
 In the simulator, a request waited up to 700 ms for a setup whose background jobs the backlog starved. So a new process ran awaited setups at signing priority.
