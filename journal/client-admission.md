@@ -37,9 +37,20 @@ The full scenario on an idle 32-core EPYC without IFMA, built without LTO; **one
 | 90 ms, with every large client in the bulk window | 167,119 | 116,308 | 130; 239 | 0 | 0.89 | 2,476 | 1 |
 | 70 ms | 101,579 | 181,886 | 123; 211 | 0 | 0.95 | 3,769 | 58 |
 
-The rebuild needed no change: its threads of low priority had starved behind the runnable threads of the backlog.
+The final code, on such a machine, in 3 alternating runs. The commits also differ in other changes.
 
-**The price.** Long queues batch packets and wake-ups, so an attempt costs 15 to 30% more CPU with the limit. Calls also fail now that used to succeed after seconds, once more than 8,192 wait.
+| Commit | On time | Failed | Median of the successes, ms | Their p90; p99, ms | Failed creations | Rebuild, s | CPU per attempt, µs |
+|---|---|---|---|---|---|---|---|
+| 6f5ce54e | 41,266; 42,891; 42,216 | 0 | 3,804; 2,480; 2,451 | 4,902 to 7,255; 6,107 to 8,641 | 1,796; 509; 372 | 6.9; 8.0; 7.7 | 1,776; 1,664; 1,689 |
+| 4b1ff1eb | 168,318; 187,078; 177,726 | **104,383; 89,064; 99,870** | 163; 115; 130 | 221 to 266; 401 to 4,789 | 0 | 1.0; 1.3; 1.0 | **2,215; 2,124; 2,222** |
+
+Before, no signature was on time from the first burst's second second to the end. Now the worst second has 7,000 to 10,000, and the others 9,100 to 12,700. Of the successes, 3 to 6% are late; they include the calls that have waited.
+The rebuild needed no change. Its threads have a low priority, and probably starved behind the runnable threads of the backlog.
+
+**The price.** Long queues batch packets and wake-ups, with 6.5 segments per signature instead of 12.5, so an attempt now costs 25 to 32% more CPU. And a third of the calls fail, all of which used to succeed after seconds:
+the runtime was an unbounded queue, where the documented one holds 8,192 calls.
+
+At 4b1ff1eb, in one run each, `overload` passed with a maximum of 120 ms, and `combined/main-job` still failed, with 205 late requests.
 
 ## CPU per attempt: the target of 800 µs is missed
 
