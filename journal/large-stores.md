@@ -161,7 +161,7 @@ In the slow rows, the pass now idles until the last links return at second 17, a
 and reports follow in sixteenths of the key space. Its host withheld about 2.5 of its 4 cores until then, and about 1.4 afterwards, when it stored 50,000 shares per second. In seconds 4 to 7 it received 1 to 3 MB/s, and its jobs used a tenth of a core.
 
 So the window was probably small; no metric shows it. An answer that waits for a paused process is as late as one behind a queue, and the window shrinks for both. In the simulator, a replacement that is paused for 150 of every 200 ms needs 13 times the running time.
-This is open. The pass has a timer of 1 ms, whose lateness would show the node's own pauses, and could be subtracted from each delay.
+That was open then. The pass has a timer of 1 ms, whose lateness would show the node's own pauses, and could be subtracted from each delay.
 
 ### Parts of buckets
 
@@ -179,3 +179,8 @@ So an equal part shows that the peer, at the page's snapshot, had exactly versio
 - A requester that ends a page early drops the keys beyond that end, and requests them again. The peer could have sent that page.
 - A part without a well-formed digest is listed in full. A corrupt peer could already omit any key.
 - The pass only delays the pulls, and concludes nothing. A helper's list of a recovering peer's missing keys can be older than before, but only if it is long, and then it counts too few holders.
+
+## After the new repair schedule
+
+One run each, on 6 nodes in tmpfs with thin LTO, 4 cores for the replacement, and no load or delay. A million shares took 6.7 s and 24.3 s of CPU at a082da2f, and 6.9 s and 25.3 s at 6f5ce54e. The peaks were 1,265 and 1,268 MB.
+[Pauses](bugs/pauses-shrank-the-rebuild-window.md) no longer shrink the window, and [a long outage](bugs/returned-zone-left-a-large-store-to-single-repairs.md) no longer leaves the rest to single repairs.

@@ -1,0 +1,19 @@
+# After a long outage, a large rebuild continued key by key
+
+**Found by** `benchmarks/replace_beside_faults.py` and a variant with shorter outages: 6 nodes with a million shares each, of which a zone stops during a rebuild. The pass waits 60 s for it.
+If the zone returned some seconds later, the node repaired 3,000 shares per second, and lacked 458,000 after 45 s.
+
+**Causes.** A returned holder starts a further pass if the suspended keys are an eighth of the stored ones.
+
+- The pulls need minutes to list 600,000 blocked keys, so only a few thousand were suspended.
+- That decision waited for the running scan, whose keys were queued behind all single repairs. The first fix alone changed nothing on real processes.
+
+**Fix.** The estimate extends the density of the lowest suspended keys to all higher key IDs, and the decision is made at once. A tick also looks up no stored key that no pull has reached, which had a quarter of the event loop's samples.
+
+**Argument (R6, R11).** These rules only choose when a pass starts, and when a stored key is examined. A pass stores only verified shares of keys without a task, and the scan that follows it is unchanged.
+
+**Result.** Each is one run on a busy machine, in tmpfs and without LTO, with 4 cores for the replacement. After an outage of 66 s, the recovery was complete 26.7 s later, with a peak of 1,372 MB.
+After 105 s, it had 997,564 of 999,618 shares 29 s later, when the run's time limit ended it. Its event loop was saturated, and the further pass requests the stored keys too.
+The whole benchmark with its 120 s did not finish on these shared cores. Its approval beside a lost key took 7.0 s, and 95 s while 3 restarted nodes were still verifying their shares on starved cores.
+
+**Test.** `unlisted_keys_are_repaired_in_ranges_when_a_holder_returns` had 1,509 requests for single keys. It covers the first cause only.
