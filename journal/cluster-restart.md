@@ -62,4 +62,8 @@ Waiting for seeds only once all five holders are linked, for 600 ms, left 159 re
 ## Open
 
 In one of 3 runs with 48 nodes on 24 cores, 69 links closed 1.7 to 2.1 s after the start, and were back about 260 ms later. By the code, both ends had dialed, one saw the handshakes end over 1 s apart,
-and each kept another link. That is not traced. It did not recur in the runs with handshakes at normal priority, and the separate machines never showed it.
+and each kept another link. That run was not traced. It did not recur in the runs with handshakes at normal priority, and the separate machines never showed it.
+
+The simulator reproduces that cause in `both_ends_keep_the_same_link_after_a_slow_handshake`, an expected failure. If one end finishes its inbound handshake 1.1 s late,
+4 of 8 seeds lose the link for 17 to 20 ms; with 0.9 s, none does. Each end compares its own `opened_at` times with `SIMULTANEOUS_WINDOW`, so one selects by the seeds and the other by age.
+No fix was tried. Any rule on local times has such a boundary, so the ends would need a common order of their links.

@@ -65,6 +65,7 @@ pub(super) struct Network {
     pub(super) blocked: BTreeSet<(MachineId, MachineId)>,
     pub(super) interfaces: BTreeMap<NodeId, Interface>,
     peer_formats: BTreeMap<NodeId, u8>,
+    accept_delays: BTreeMap<NodeId, Duration>,
     are_dials_blocked: bool,
     are_new_connections_silent: bool,
     hook: Option<FrameHook>,
@@ -211,6 +212,11 @@ impl Cluster {
         self.network.are_new_connections_silent = are_silent;
     }
 
+    /// Makes `listener` finish each inbound handshake `delay` after the dialer, whose frames wait for that.
+    pub fn set_accept_delay(&mut self, listener: NodeId, delay: Duration) {
+        self.network.accept_delays.insert(listener, delay);
+    }
+
     pub(super) fn start_dial(&mut self, process_id: ProcessId, dialer: MachineId, peer: NodeId) {
         if self.network.are_dials_blocked {
             return self.queue.push(CONNECT_TIMEOUT, process_id, Event::DialFailed(peer));
@@ -242,7 +248,10 @@ impl Cluster {
             return self.queue.push(delay, process_id, Event::DialFailed(peer));
         };
         let secret = self.rng.random();
-        for (machine_id, process_id) in [(dialer, process_id), (listener, listening)] {
+        let accept_delay = self.network.accept_delays.get(&peer).copied().unwrap_or_default();
+        for (machine_id, process_id, delay) in
+            [(dialer, process_id, Duration::ZERO), (listener, listening, accept_delay)]
+        {
             let link_id = LinkId(self.network.ends.len() as u64);
             let node_id = self.machines[machine_id.0].node_id;
             let end = LinkEnd {
@@ -253,10 +262,10 @@ impl Cluster {
                 drops_frames,
                 secret,
                 state_tag: 0,
-                resumes_at: Duration::ZERO,
+                resumes_at: self.get_time() + accept_delay,
             };
             self.network.ends.push(end);
-            self.queue.push(Duration::ZERO, process_id, Event::LinkOpened(link_id));
+            self.queue.push(delay, process_id, Event::LinkOpened(link_id));
         }
     }
 

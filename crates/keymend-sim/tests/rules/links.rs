@@ -362,3 +362,41 @@ fn replacement_with_a_host_name_becomes_ready_although_it_learns_of_its_approval
         assert_eq!(introductions.take().len(), 0, "seed {seed}: the nodes still dial");
     }
 }
+
+/// Restarts 2 nodes, which dial each other at once, and returns for how many milliseconds the first then
+/// lacks its link. The second finishes the inbound handshake `accept_delay` later.
+fn measure_link_outage_ms(seed: u64, accept_delay: Duration) -> usize {
+    let mut cluster = Cluster::start(ClusterOptions { seed, ..ClusterOptions::default() });
+    let (first, second) = (NodeId(1), NodeId(2));
+    let has_link = |cluster: &Cluster| {
+        let peers = cluster.get_node(first).get_status().peers;
+        peers.iter().any(|peer| peer.node_id == second && peer.is_responsive)
+    };
+    cluster.set_accept_delay(second, accept_delay);
+    cluster.restart_node(first);
+    cluster.restart_node(second);
+    cluster.wait_until("the restarted nodes have a link", has_link);
+    cluster.set_accept_delay(second, Duration::ZERO);
+    let mut outage_ms = 0;
+    for _ in 0..3000 {
+        cluster.run_for(Duration::from_millis(1));
+        outage_ms += usize::from(!has_link(&cluster));
+    }
+    outage_ms
+}
+
+/// One end sees the links open together and selects by their seeds. The other selects the newer link.
+#[test]
+#[should_panic(expected = "known issue: each end closes the link that the other keeps")]
+fn both_ends_keep_the_same_link_after_a_slow_handshake() {
+    let measure_outages = |delay_ms| -> [_; 8] {
+        let accept_delay = Duration::from_millis(delay_ms);
+        std::array::from_fn(|seed| measure_link_outage_ms(seed as u64, accept_delay))
+    };
+    assert_eq!(measure_outages(900), [0; 8], "a handshake of under 1 s interrupts the link");
+    assert_eq!(
+        measure_outages(1100),
+        [0; 8],
+        "known issue: each end closes the link that the other keeps"
+    );
+}

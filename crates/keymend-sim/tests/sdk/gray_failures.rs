@@ -31,12 +31,34 @@ async fn create_keys(client: &Client) -> Vec<Key> {
     [vec![hottest; 4], keys].concat()
 }
 
-/// Signs in an open loop, and calls `set_fault` for each node of [`ZONE`] at the fault's start and end.
-/// The client is in another zone. Returns the latency of each call.
+/// Calls `set_fault` for each node of [`ZONE`] if the fault starts or ends at the call `index`.
+fn update_zone_fault(
+    simulation: &Simulation,
+    link: Link,
+    index: usize,
+    set_fault: impl Fn(&Simulation, NodeId, Link, bool),
+) {
+    if index == FAULT_START_INDEX || index == FAULT_END_INDEX {
+        ZONE.into_iter().for_each(|id| set_fault(simulation, id, link, index == FAULT_START_INDEX));
+    }
+}
+
 fn measure_latencies(
     seed: u64,
     zone_round_trip: Duration,
     set_fault: impl Fn(&Simulation, NodeId, Link, bool),
+) -> Vec<Duration> {
+    measure_latencies_with_hook(seed, zone_round_trip, |simulation, _, link, index| {
+        update_zone_fault(simulation, link, index, &set_fault)
+    })
+}
+
+/// Signs in an open loop from outside [`ZONE`], and returns the latency of each call. Before each call,
+/// `hook` gets the hottest key, the client's link to another zone and the call's index.
+fn measure_latencies_with_hook(
+    seed: u64,
+    zone_round_trip: Duration,
+    hook: impl Fn(&Simulation, &Key, Link, usize),
 ) -> Vec<Duration> {
     let options =
         ClusterOptions { seed, node_count: NODE_COUNT, job_time: JOB_TIME, ..Default::default() };
@@ -55,10 +77,7 @@ fn measure_latencies(
         assert_eq!(client.connect_all().await, []);
         sleep(Duration::from_secs(2)).await;
         for (index, key) in keys.iter().cycle().take(CALL_COUNT).enumerate() {
-            if index == FAULT_START_INDEX || index == FAULT_END_INDEX {
-                let is_start = index == FAULT_START_INDEX;
-                ZONE.into_iter().for_each(|id| set_fault(simulation, id, distant_link, is_start));
-            }
+            hook(simulation, &keys[0], distant_link, index);
             let (client, arguments) =
                 (client.clone(), create_sign_arguments(key, [index as u8; 32]));
             calls.push(tokio::spawn(async move {
@@ -114,15 +133,14 @@ fn no_call_is_late_beside_a_slow_zone_on_saturated_cores() {
     });
 }
 
+fn set_cut(simulation: &Simulation, node_id: NodeId, link: Link, is_start: bool) {
+    simulation.set_client_link(node_id, if is_start { Link::CUT } else { link });
+    set_cut_from_peers(simulation, node_id, link, is_start);
+}
+
 #[test]
 fn no_call_is_late_beside_a_cut_zone() {
-    check_latencies(|simulation, node_id, link, is_start| {
-        simulation.set_client_link(node_id, if is_start { Link::CUT } else { link });
-        match is_start {
-            true => simulation.get_cluster().partition_nodes(&ZONE),
-            false => simulation.get_cluster().heal_partitions(),
-        }
-    });
+    check_latencies(set_cut);
 }
 
 /// The zone answers every probe of the client.
@@ -164,12 +182,74 @@ fn no_call_is_late_beside_a_zone_that_loses_packets() {
 mod known_issues {
     use super::*;
 
+    fn count_late_calls(latencies: &[Duration]) -> usize {
+        let late_count = latencies.iter().filter(|time| **time > DEFAULT_LATENCY_TARGET).count();
+        println!("{late_count} late; at most {:?}", latencies.iter().max().unwrap());
+        late_count
+    }
+
+    /// Requires that no call is late with `set_fault` and `hook`, after a control run with `hook` alone.
+    fn check_combined_faults(
+        set_fault: fn(&Simulation, NodeId, Link, bool),
+        hook: impl Fn(&Simulation, &Key, usize),
+    ) {
+        let [control_count, late_count] = [false, true].map(|has_zone_fault| {
+            let round_trip = Duration::from_millis(8);
+            let latencies =
+                measure_latencies_with_hook(1, round_trip, |simulation, key, link, index| {
+                    if has_zone_fault {
+                        update_zone_fault(simulation, link, index, set_fault);
+                    }
+                    hook(simulation, key, index);
+                });
+            count_late_calls(&latencies)
+        });
+        assert_eq!(control_count, 0, "calls are late without the zone's fault");
+        assert_eq!(late_count, 0, "known issue: calls are late with both faults");
+    }
+
+    /// Pauses a holder of `key` outside [`ZONE`] for 250 calls, which is less than the latency target.
+    fn stall_third_holder(simulation: &Simulation, key: &Key, index: usize) {
+        let holder = *key.record.holders.iter().find(|holder| !ZONE.contains(holder)).unwrap();
+        match index {
+            900 => simulation.get_cluster().pause_node(holder),
+            1150 => simulation.get_cluster().resume_node(holder),
+            _ => {}
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: calls are late with both faults")]
+    fn no_call_is_late_beside_a_slow_zone_and_a_stalled_holder() {
+        check_combined_faults(set_delay, stall_third_holder);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: calls are late with both faults")]
+    fn no_call_is_late_beside_a_cut_zone_and_a_stalled_holder() {
+        check_combined_faults(set_cut, stall_third_holder);
+    }
+
+    /// The workers suffice for five holders of the hottest key, but not for three.
+    #[test]
+    #[should_panic(expected = "known issue: calls are late with both faults")]
+    fn no_call_is_late_beside_a_slow_zone_with_nearly_saturated_workers() {
+        check_combined_faults(set_delay, |simulation, _, index| {
+            for node_id in (1..=NODE_COUNT).map(NodeId).filter(|_| index == 0) {
+                simulation.get_cluster().set_job_time(node_id, Duration::from_millis(1));
+            }
+        });
+    }
+
     /// Requires that no call of 4 seeds is late, with 24 ms between the zones.
     fn check_distant_zone(set_fault: fn(&Simulation, NodeId, Link, bool)) {
         for seed in 2..6 {
             let latencies = measure_latencies(seed, Duration::from_millis(24), set_fault);
-            let late = latencies.iter().filter(|latency| **latency > DEFAULT_LATENCY_TARGET);
-            assert_eq!(late.count(), 0, "known issue: calls are late beside a distant zone");
+            assert_eq!(
+                count_late_calls(&latencies),
+                0,
+                "known issue: calls are late beside a distant zone"
+            );
         }
     }
 
