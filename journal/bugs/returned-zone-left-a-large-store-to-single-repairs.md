@@ -14,6 +14,9 @@ If the zone returned some seconds later, the node repaired 3,000 shares per seco
 
 **Result.** Each is one run on a busy machine, in tmpfs and without LTO, with 4 cores for the replacement. After an outage of 66 s, the recovery was complete 26.7 s later, with a peak of 1,372 MB.
 After 105 s, it had 997,564 of 999,618 shares 29 s later, when the run's time limit ended it. Its event loop was saturated, and the further pass requests the stored keys too.
-The whole benchmark with its 120 s did not finish on these shared cores. Its approval beside a lost key took 7.0 s, and 95 s while 3 restarted nodes were still verifying their shares on starved cores.
+
+The whole benchmark ran once, with all 6 nodes on 4 cores that other programs also used. The approvals beside a lost key took 9.1 and 6.1 s, and the peak was 1,325 MB.
+**After its outage of 120 s, the recovery took 116 s, against a target of 30.** A rebuild without an outage took 28 s there instead of 7, so idle cores would probably be near the target; that was not measured.
+In an earlier run, an approval took 95 s, probably because 3 restarted nodes were still verifying their shares on starved cores.
 
 **Test.** `unlisted_keys_are_repaired_in_ranges_when_a_holder_returns` had 1,509 requests for single keys. It covers the first cause only.
