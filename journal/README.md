@@ -15,8 +15,10 @@ Each file records one design decision: the problem, the options with their numbe
 - [The catalog's files: a log and sorted shards instead of redb](catalog-files.md)
 - [Weights of cells](cell-weights.md)
 - [A certified log in front of the merge](certified-log.md)
+- [An overload that the nodes cannot see](client-admission.md)
 - [Hedging and reachability in the SDK](client-hedging.md)
 - [Client routing and batches](client-routing.md)
+- [The backlog after a restart of all nodes](cluster-restart.md)
 - [Cluster state is a growing set of signed JSON texts](cluster-state.md)
 - [One check for both VOLE inputs](combined-input-check.md)
 - [Combining the single requests of a busy client](combined-requests.md)
@@ -26,12 +28,15 @@ Each file records one design decision: the problem, the options with their numbe
 - [CI in 15 minutes](concurrent-ci.md)
 - [Which node coordinates a signature](coordinator-choice.md)
 - [Whole transactions and the co-signer](cosigner.md)
+- [What the fixes of 0.2.0-alpha.5 cost](cost-of-alpha-5-fixes.md)
 - [What the catalog, the log and the other new mechanisms cost](cost-of-catalog-and-log.md)
 - [What the fixes of signing and of the audit log cost](cost-of-signing-fixes.md)
 - [Creation around nodes that cannot deal](creation-placement.md)
 - [Creation tokens after a layout change](creation-tokens.md)
 - [Curve arithmetic for Schnorr signing, dealing and repair](curve-arithmetic.md)
+- [A bulk creation shares its packets and commits](dealing-batches.md)
 - [Slow and lossy nodes on one machine](degraded-nodes.md)
+- [Late calls beside a distant zone](distant-zone.md)
 - [The speed of threshold ECDSA](ecdsa-speed.md)
 - [Deposit addresses on Solana while a zone is down](ed25519-derivation.md)
 - [Fresh entropy for every secret](entropy.md)
@@ -39,9 +44,11 @@ Each file records one design decision: the problem, the options with their numbe
 - [The event loop: threads, wake-ups and the allocator](event-loop.md)
 - [The guard of a fencing, and salvage](fencing-guard.md)
 - [ECDSA with five holders](five-holders.md)
+- [Many clients beside a flapping zone](flapping-zone-and-many-clients.md)
 - [Flow control on slow links](flow-control.md)
 - [Fuzz targets, file variants and format fixtures](fuzzing-and-fixtures.md)
 - [The KMS gateway](gateway.md)
+- [Profiles of growth and of operator changes](growth-profiles.md)
 - [Growth under load, and 1,000 nodes](growth.md)
 - [A replacement with one command per operator, and its report](guided-replacement.md)
 - [The scenario harness](harness.md)
@@ -55,11 +62,13 @@ Each file records one design decision: the problem, the options with their numbe
 - [The status in every read of a key](key-status-reads.md)
 - [One verdict about a key](key-verdict.md)
 - [Known-answer transcripts](known-answer-transcripts.md)
+- [A large catalog is copied in large pages](large-catalog-pages.md)
 - [A million shares per node](large-stores.md)
 - [Planning and watching a layout change](layout-changes.md)
 - [Limits that no design within the promises closes](limits-of-any-design.md)
 - [Boot IDs, renewal and formats of links](links.md)
 - [A history of 100,000 changes](long-history.md)
+- [What a cluster file may deliver after a restore](lost-changes.md)
 - [The manual has the steps, and the reference has the rules](manual.md)
 - [Many clients](many-clients.md)
 - [Routing and hedging by measured response times](measured-response-times.md)
@@ -67,6 +76,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The missed targets of cost and latency](missed-cost-targets.md)
 - [Model review of the cryptography, the store and the peer protocol](model-review.md)
 - [Mutations: evidence that the tests can fail](mutations.md)
+- [One check for a change on every route](one-check-for-every-route.md)
 - [The submitter's side of a commit](operator-library.md)
 - [Version numbers are times (V7)](ordered-versions.md)
 - [Requests without a quorum, and backlogs](outages.md)
@@ -79,6 +89,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checks that could not fail](power-loss.md)
 - [Secrets in the memory of the process](process-memory.md)
 - [The independent check of the promises](promise-check.md)
+- [Less work for three ECDSA holders](three-holder-cost.md)
 - [The promises that safety fixes had weakened](weakened-promises.md)
 - [The Python SDK as a binding](python-binding.md)
 - [Rebuilding by ranges of keys](range-repair.md)
@@ -131,4 +142,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [When the event loop paces its writes, and how long background threads delay it](write-pacing.md)
 - [Zone faults on real processes](zone-faults.md)
 - [Late requests while a zone returns](zone-loss.md)
+- [A returning zone's way to readiness](zone-readiness.md)
 - [The return of a zone](zone-return.md)
