@@ -18,6 +18,10 @@ SEND, LOOKUP = "eth_sendRawTransaction", "eth_getTransactionByHash"
 HIGH_FEES = {"maxFeePerGas": hex(10**11), "maxPriorityFeePerGas": hex(10**10)}
 
 
+class KnownIssueError(Exception):
+    """The failure of an expected-failure test, which no failure of its setup raises."""
+
+
 @dataclass
 class Service:
     chain: Web3

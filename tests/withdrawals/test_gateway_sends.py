@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from chains import ETHER
 from faulty_node import INTERNAL_ERROR, lose_request, lose_response
-from gateway_service import HIGH_FEES, LOOKUP, SEND
+from gateway_service import HIGH_FEES, LOOKUP, SEND, KnownIssueError
 from local_cluster import TIMEOUT_S
 from processes import wait_until
 
@@ -474,10 +474,6 @@ def test_repetition_of_a_cancellation_cancels_no_later_payment(service):
     transaction_hash = service.withdraw_with_retries(withdrawal)
     service.expect_error(repetitions[0], -32000, "nonce_taken")
     service.assert_paid_once([withdrawal], [transaction_hash])
-
-
-class KnownIssueError(Exception):
-    """The failure of an expected-failure test, which no failure of its setup raises."""
 
 
 @pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")

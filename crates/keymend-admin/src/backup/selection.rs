@@ -145,26 +145,29 @@ impl Selection {
             if let Some(difference) = finder.describe_difference(key, &entry) {
                 warnings.push(format!("{} {difference}", name()));
             }
+            let is_held = holds.contains(&key_id);
             match inventory.get_condition(state, &key_id) {
                 Condition::Unknown(reason) => {
                     omissions.push(format!("{}: {reason}", name()));
                     continue;
                 }
                 // An earlier plan has brought the key back, and this one will enable it.
-                Condition::Intact if holds.contains(&key_id) => entry.original = None,
+                Condition::Intact if is_held => entry.original = None,
                 Condition::Intact => {
                     selection.intact_count += 1;
                     continue;
                 }
                 Condition::Missing => {
-                    let has_arrived = inventory.key_ids.contains(&key_id)
-                        || inventory.unresolved_ids.contains(&key_id);
-                    if let Some(reason) = hidden.find_reason(descriptor.namespace, has_arrived) {
-                        omissions.push(format!("{}: {reason}", name()));
-                        continue;
-                    }
                     entry.original = entry.original.or_else(|| inventory.find_original(&key_id))
                 }
+            }
+            // A key under a hold may never have signed, and this plan would enable it.
+            let has_arrived = !is_held
+                && (inventory.key_ids.contains(&key_id)
+                    || inventory.unresolved_ids.contains(&key_id));
+            if let Some(reason) = hidden.find_reason(descriptor.namespace, has_arrived) {
+                omissions.push(format!("{}: {reason}", name()));
+                continue;
             }
             if let Some(other) = equivalents.iter().find(|other| is_destroyed(&other.key_id)) {
                 warnings.push(format!(

@@ -107,9 +107,7 @@ impl Call {
     }
 
     pub(super) fn compute_effect_hash(&self) -> B256 {
-        let EthereumRequest { to, value, data, input, .. } = &self.request;
-        let data = data.as_ref().or(input.as_ref()).cloned().unwrap_or_default();
-        B256::new(hash_value("keymend/1/gateway-effect", &(to, value.unwrap_or_default(), data)))
+        hash_effect(&self.request)
     }
 
     fn compute_nonce_hash(&self) -> [u8; 16] {
@@ -136,4 +134,11 @@ impl Call {
             signed: signed.into(),
         })
     }
+}
+
+/// Returns the [`Payment::effect_hash`] of `request`.
+pub(super) fn hash_effect(request: &EthereumRequest) -> B256 {
+    let EthereumRequest { to, value, data, input, .. } = request;
+    let data = data.as_ref().or(input.as_ref()).cloned().unwrap_or_default();
+    B256::new(hash_value("keymend/1/gateway-effect", &(to, value.unwrap_or_default(), data)))
 }

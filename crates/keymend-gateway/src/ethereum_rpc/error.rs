@@ -59,6 +59,13 @@ impl RpcError {
         error.with_data("blocked_by", json!(hash)).with_data("blocking_nonce", nonce.into())
     }
 
+    /// The history file reserves `nonce` for the transaction `hash`, which the node lacks.
+    pub(super) fn nonce_reserved(nonce: u64, hash: B256) -> Self {
+        let problem = "another process has answered its call with outcome_unknown (if that was on \
+                       another chain, delete the --history-file and restart)";
+        Self::nonce_blocked(nonce, hash, problem)
+    }
+
     /// Converts the node's answer to `eth_sendRawTransaction`, and keeps its message.
     pub(super) fn into_refusal(self) -> Self {
         let error = match self.is_rate_limit() {

@@ -136,7 +136,7 @@ impl EthereumRpc {
             Ok(call) => answer_call(call).await,
             Err(error) => build_answer(&Value::Null, Err(RpcError::new(PARSE_ERROR, error))),
         };
-        response.commit_response(&self.history_file).await;
+        response.commit_response(&self.history_file, stop).await;
         answer
     }
 

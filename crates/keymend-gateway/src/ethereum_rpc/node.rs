@@ -94,6 +94,18 @@ impl EthereumNode {
         Ok(self.fetch_transaction(hash).await?["blockNumber"].is_string())
     }
 
+    /// Returns the recipient, the value and the data of the transaction `hash`, if it is pending.
+    pub(super) async fn fetch_pending_effect(&self, hash: B256) -> Result<Option<EthereumRequest>> {
+        let found = self.fetch_transaction(hash).await?;
+        if found.is_null() || found["blockNumber"].is_string() {
+            return Ok(None);
+        }
+        let fields = json!({ "to": found["to"], "value": found["value"], "input": found["input"] });
+        EthereumRequest::from_json(fields).map(Some).map_err(|error| {
+            RpcError::unavailable(format!("the Ethereum node's transaction {hash}: {error}"))
+        })
+    }
+
     async fn fetch_transaction(&self, hash: B256) -> Result<Value> {
         let result = self.call_method("eth_getTransactionByHash", json!([hash])).await;
         result.map_err(|error| RpcError::unavailable(error.get_message()))

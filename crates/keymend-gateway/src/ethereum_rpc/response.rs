@@ -3,11 +3,18 @@
 use std::io::Write;
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
+use anyhow::anyhow;
+use keymend_http::StopToken;
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use super::history::{History, Payment};
 use super::history_file::{HistoryFile, Reservation};
+
+/// How long a response waits for its write after a stop signal. It must end before the server does.
+const STOP_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Dropping it before [`Self::commit_response`] records that the caller has disconnected.
 #[derive(Default)]
@@ -32,10 +39,18 @@ impl PendingResponse {
     }
 
     /// Must directly precede the response. The payments are sent, so a failed write only warns.
-    pub(super) async fn commit_response(self, file: &HistoryFile) {
+    pub(super) async fn commit_response(self, file: &HistoryFile, stop: &StopToken) {
         let reservations = mem::take(&mut *self.reservations.lock());
+        let expire_write = async {
+            stop.cancelled().await;
+            sleep(STOP_WRITE_TIMEOUT).await;
+            Err(anyhow!("the gateway stops, and the write has taken over {STOP_WRITE_TIMEOUT:?}"))
+        };
         if !reservations.is_empty()
-            && let Err(error) = file.save_reservations(reservations).await
+            && let Err(error) = tokio::select! {
+                result = file.save_reservations(reservations) => result,
+                result = expire_write => result,
+            }
         {
             drop(writeln!(
                 std::io::stderr(),

@@ -1,5 +1,6 @@
 //! One lost key affects only itself: in bulk commands, and in the check of a replacement.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use keymend_api::ClusterFile;
@@ -41,6 +42,11 @@ async fn lose_new_key(
         });
         fs::copy(get_path(node_id, "data/shares"), get_path(node_id, "backup")).unwrap();
     }
+    let get_recovery =
+        |node_id: NodeId| workspace.run_json(&format!("node status {node_id}"))["recovery"].take();
+    let count_unrecoverable = |node_id| get_recovery(node_id)["unrecoverable"].as_u64().unwrap();
+    let earlier_counts: BTreeMap<_, _> =
+        cluster.get_node_ids().into_iter().map(|id| (id, count_unrecoverable(id))).collect();
     let key_id: KeyId = create_key().parse().unwrap();
     wait_until("every catalog has the row", || {
         cluster.get_node_ids().iter().all(|node_id| {
@@ -60,10 +66,10 @@ async fn lose_new_key(
     wait_for_check(workspace, 1, "unrecoverable");
     wait_until("the nodes have compared their keys", || {
         cluster.get_node_ids().iter().all(|node_id| {
-            let recovery = &workspace.run_json(&format!("node status {node_id}"))["recovery"];
+            let recovery = get_recovery(*node_id);
             recovery["is_complete"] == true
                 && recovery["is_catalog_unchecked"] == false
-                && (recovery["unrecoverable"].as_u64() > Some(0)
+                && (recovery["unrecoverable"] == earlier_counts[node_id] + 1
                     || !holders[..holder_count].contains(node_id))
         })
     });
@@ -231,13 +237,19 @@ async fn key_with_two_shares_returns_beside_a_lost_disabled_key_of_another_origi
     restore_key_beside_a_lost_disabled_key(3).await;
 }
 
-async fn restore_key_beside_a_lost_disabled_key(lost_share_count: usize) {
+/// Returns a workspace whose archive has the key `default/archived`.
+async fn create_archive() -> Workspace {
     let source = Workspace::new();
     let source_cluster = source.start_cluster(5).await;
     source.run_command(&(source.prepare_recovery_set() + " --waiting-period 1ms"));
     source.run_command("key create --scheme ed25519 --name archived");
     source.run_command("backup export --archive archive");
     drop(source_cluster);
+    source
+}
+
+async fn restore_key_beside_a_lost_disabled_key(lost_share_count: usize) {
+    let source = create_archive().await;
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(12).await;
     let (disabled_id, _) =
@@ -253,4 +265,38 @@ async fn restore_key_beside_a_lost_disabled_key(lost_share_count: usize) {
     workspace.run_command(&workspace.prepare_restore(source.get_directory()));
     workspace.deal_plan(source.get_directory());
     assert_eq!(workspace.run_json("backup restore run --plan plan 1 2 5")["imported_count"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_held_key_gets_no_plan_beside_a_lost_disabled_key() {
+    propose_held_key_beside_a_lost_disabled_key(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn intact_held_key_gets_no_plan_beside_a_lost_disabled_key() {
+    propose_held_key_beside_a_lost_disabled_key(false).await;
+}
+
+/// P10: the key has never signed, so its first enabling must not escape a duplicate's disabling.
+async fn propose_held_key_beside_a_lost_disabled_key(is_lost: bool) {
+    let source = create_archive().await;
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(12).await;
+    let (disabled_id, _) =
+        lose_new_key(&workspace, &cluster, 5, || import_key(&workspace, 7)).await;
+    let restore_held_key = || {
+        workspace.run_command(&workspace.prepare_restore(source.get_directory()));
+        workspace.deal_plan(source.get_directory());
+        workspace.run_command("backup restore run --plan plan 1 2 5");
+        workspace.run_json("key show default/archived")["key_id"].as_str().unwrap().into()
+    };
+    if is_lost {
+        lose_new_key(&workspace, &cluster, 5, restore_held_key).await;
+    } else {
+        restore_held_key();
+    }
+    workspace.run_command(&format!("key disable {disabled_id} --allow-unconfirmed {APPROVAL}"));
+    let proposal = workspace.prepare_restore(source.get_directory());
+    workspace.expect_error(4, &proposal, &format!("the restricted key_id {disabled_id}"));
+    assert!(!workspace.get_path("plan").exists(), "the archive's only key is in a plan");
 }

@@ -154,11 +154,16 @@ impl Signer {
                 return Ok((guard, chain, nonce, Claim::Accepted(hash)));
             }
             // A refusal in another process omits any later repetition that a kill left unanswered.
+            // Behind an owner, the refused payment would inherit a nonce that its caller has given up.
+            let mut history = chain.history.lock();
+            let may_claim = call.is_repetition && history.get_entries(nonce).is_empty();
             if let Some(payment) = call.get_last_payment()
-                && refused_in.is_none_or(|id| call.is_repetition && id != self.history_id)
+                && refused_in.is_none_or(|id| may_claim && id != self.history_id)
             {
-                chain.history.lock().import_payment(nonce, payment);
+                history.import_payment(nonce, payment);
             }
+        } else if call.id.has_own_nonce && call.request.to != Some(self.address) {
+            chain.check_replacement(nonce, call.compute_effect_hash()).await?;
         }
         let claim = self.sign_and_claim(wallet, &chain, nonce, call).await?;
         Ok((guard, chain, nonce, claim))
@@ -238,8 +243,18 @@ impl Signer {
         }
         let count = node.fetch_pending_count(self.address).await?;
         let is_counted = nonce < history.lock().record_count(count);
-        if !is_counted && !matches!(chain.check_reservation(nonce).await?, Some((_, true))) {
-            return Ok(None);
+        if !is_counted {
+            let is_cancellation = call.request.to == Some(self.address);
+            match chain.check_reservation(nonce).await? {
+                Some((_, true)) => {}
+                // The row can be another attempt of this call, so `nonce_taken` could pay twice.
+                Some((Reservation { hash, is_acknowledged: false, .. }, false))
+                    if Some(hash) != previous_hash && !is_cancellation =>
+                {
+                    return Err(RpcError::nonce_reserved(nonce, hash));
+                }
+                _ => return Ok(None),
+            }
         }
         match previous_hash {
             // A changed object may replace its own transaction.

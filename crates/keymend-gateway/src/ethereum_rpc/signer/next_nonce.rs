@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use alloy_primitives::B256;
+
 use super::Chain;
+use crate::ethereum_rpc::call::hash_effect;
 use crate::ethereum_rpc::error::{Result, RpcError};
 use crate::ethereum_rpc::history::{Entry, Status};
 use crate::ethereum_rpc::history_file::Reservation;
@@ -32,9 +35,7 @@ impl Chain {
                 match self.check_reservation(nonce).await? {
                     Some((_, true)) => drop(self.history.lock().record_count(nonce + 1)),
                     Some((Reservation { hash, is_acknowledged: false, .. }, false)) => {
-                        let problem = "another process has answered its call with outcome_unknown \
-                                       (if that was on another chain, delete the --history-file and restart)";
-                        return Err(RpcError::nonce_blocked(nonce, hash, problem));
+                        return Err(RpcError::nonce_reserved(nonce, hash));
                     }
                     // The node has dropped an acknowledged payment, or that was on another chain.
                     _ => return Ok(nonce),
@@ -49,15 +50,30 @@ impl Chain {
         &self,
         nonce: u64,
     ) -> Result<Option<(Reservation, bool)>> {
-        let reservation = self.file.read_reservation(self.account_id, nonce).await.map_err(|error| {
+        let Some(reservation) = self.read_reservation(nonce).await? else { return Ok(None) };
+        let has_transaction = self.node.has_transaction(reservation.hash).await?;
+        Ok(Some((reservation, has_transaction)))
+    }
+
+    /// Fails if only the history file knows `nonce`, for a pending transaction with another effect.
+    pub(super) async fn check_replacement(&self, nonce: u64, effect_hash: B256) -> Result<()> {
+        if self.history.lock().get_entries(nonce).is_empty()
+            && let Some(Reservation { hash, .. }) = self.read_reservation(nonce).await?
+            && let Some(pending) = self.node.fetch_pending_effect(hash).await?
+            && hash_effect(&pending) != effect_hash
+        {
+            return Err(RpcError::nonce_taken(nonce, hash));
+        }
+        Ok(())
+    }
+
+    async fn read_reservation(&self, nonce: u64) -> Result<Option<Reservation>> {
+        self.file.read_reservation(self.account_id, nonce).await.map_err(|error| {
             RpcError::unavailable(format!(
                 "cannot read the gateway's --history-file: {error}; repair it, or delete it and \
                  restart once the account's payments are mined"
             ))
-        })?;
-        let Some(reservation) = reservation else { return Ok(None) };
-        let has_transaction = self.node.has_transaction(reservation.hash).await?;
-        Ok(Some((reservation, has_transaction)))
+        })
     }
 
     /// Fails unless the node has a transaction with `nonce`. Returns whether it may have lacked one before.
@@ -65,10 +81,8 @@ impl Chain {
     /// The history counts no resend: with no call open, `entry` has a transmission that counts for good.
     async fn resend_payment(&self, nonce: u64, entry: &Entry) -> Result<bool> {
         let (payment, hash) = (&entry.payment, entry.payment.compute_hash());
-        let is_counted = nonce < self.history.lock().record_count(0);
         let outcome = match entry.may_resend() {
             true => self.node.send_payment(payment).await,
-            false if is_counted => return Ok(false),
             false if self.node.has_transaction(hash).await? => Outcome::Accepted { is_new: false },
             // The caller can have looked for the payment in vain, and made a new call.
             false => Outcome::Unknown("this process has told no caller that it resends it".into()),

@@ -1,0 +1,11 @@
+# A locked history file left a paid call unanswered at a stop
+
+**Found by** a model tester, as a regression. Another process held the file's write lock during SIGTERM.
+
+**Cause.** The response waited for SQLite's busy timeout of 5 s, and the server closes its connections after 4 s.
+
+**Fix.** After a stop signal, a response waits at most 0.5 s for its write, which fits behind the 3 s of a transmission. The gateway then warns, as for any failed write.
+
+**Cost.** The file can lack that hash.
+
+**Test.** `test_regular_stop_answers_a_payment_while_the_history_is_locked`.

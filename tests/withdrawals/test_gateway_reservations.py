@@ -1,0 +1,147 @@
+"""A nonce stays with its payment across disconnects and restarts, and blocks no call needlessly."""
+
+import contextlib
+import sqlite3
+import threading
+import time
+
+import pytest
+from chains import ETHER
+from gateway_service import HIGH_FEES, LOOKUP, SEND, KnownIssueError
+
+
+def send_and_disconnect(service, fields, fault):
+    """Close the connection while the node holds the send, which then has `fault`."""
+    has_started, is_disconnected = threading.Event(), threading.Event()
+
+    def delay_send(forward_call):
+        has_started.set()
+        is_disconnected.wait(10)
+        return fault(forward_call)
+
+    service.node.faults[SEND] = delay_send
+    with service.gateway.open_call("eth_sendTransaction", fields):
+        assert has_started.wait(30)
+    time.sleep(1)
+    is_disconnected.set()
+
+
+def send_with_rate_limit(service, fields):
+    """Return the object that repeats the call."""
+    service.node.faults[SEND] = lambda _: 429
+    return service.expect_error(fields, -32002, "unavailable")["transaction"]
+
+
+def build_cancellation(service):
+    return service.build_withdrawal(0, to=service.sender, nonce=0, **HIGH_FEES)
+
+
+def test_no_payment_is_acknowledged_behind_a_dropped_unanswered_one(service):
+    service.stop_mining()
+    unanswered, *withdrawals = [service.build_withdrawal() for _ in range(3)]
+    service.node.faults[LOOKUP] = lambda _: 502
+    send_and_disconnect(service, unanswered, lambda forward_call: forward_call() and 502)
+    hashes = [service.send_transaction(withdrawals[0])["result"]]
+    service.chain.provider.make_request("anvil_dropAllTransactions", [])
+    time.sleep(2.5)
+    assert service.expect_error(withdrawals[1], -32002, "nonce_blocked")["blocking_nonce"] == 0
+    service.withdraw_with_retries(build_cancellation(service))
+    hashes.append(service.send_transaction(withdrawals[1])["result"])
+    service.assert_paid_once(withdrawals, hashes)
+    assert service.chain.eth.get_balance(unanswered["to"]) == 0
+
+
+@pytest.mark.parametrize("replacement", ["none", "fee_increase", "cancellation"])
+def test_own_nonce_replaces_no_other_payment_after_a_restart(service, replacement):
+    service.stop_mining()
+    withdrawal, other = (service.build_withdrawal(nonce=0, **fees) for fees in ({}, HIGH_FEES))
+    transaction_hash = service.send_transaction(withdrawal)["result"]
+    service.restart_gateway(keeps_history=True)
+    assert service.expect_error(other, -32000, "nonce_taken")["taken_by"] == transaction_hash
+    if replacement != "none":
+        is_cancellation = replacement == "cancellation"
+        withdrawal = build_cancellation(service) if is_cancellation else withdrawal | HIGH_FEES
+        transaction_hash = service.send_transaction(withdrawal)["result"]
+    service.chain.provider.make_request("evm_mine", [])
+    assert service.chain.eth.get_transaction_receipt(transaction_hash)["to"] == withdrawal["to"]
+
+
+def test_repetition_takes_no_reserved_nonce_after_a_restart(service):
+    withdrawals = [service.build_withdrawal() for _ in range(2)]
+    repetition = send_with_rate_limit(service, withdrawals[1])
+    service.node.faults[SEND] = lambda _: 504
+    data = service.expect_error(withdrawals[0], -32002, "outcome_unknown")
+    service.restart_gateway(keeps_history=True)
+    blocked = service.expect_error(repetition, -32002, "nonce_blocked")
+    assert blocked["blocked_by"] == data["transaction_id"]
+    hashes = [service.send_transaction(data["transaction"])["result"]]
+    service.expect_error(blocked["transaction"], -32000, "nonce_taken")
+    hashes.append(service.send_transaction(withdrawals[1])["result"])
+    service.assert_paid_once(withdrawals, hashes)
+
+
+def test_two_refused_calls_do_not_wait_for_each_other_after_a_restart(service):
+    withdrawals, answers = [service.build_withdrawal() for _ in range(2)], []
+    first = send_with_rate_limit(service, withdrawals[1])
+    service.restart_gateway(keeps_history=True)
+    second = send_with_rate_limit(service, withdrawals[0])
+    service.node.faults[SEND] = lambda _: answers.append(service.send_transaction(first)) or 429
+    second = service.expect_error(second, -32002, "unavailable")["transaction"]
+    assert answers[0]["error"]["data"]["code"] == "nonce_taken"
+    answers = [service.send_transaction(fields) for fields in (second, withdrawals[1])]
+    assert all("result" in answer for answer in answers), answers
+    service.assert_paid_once(withdrawals, [answer["result"] for answer in answers])
+
+
+def test_regular_stop_answers_a_payment_while_the_history_is_locked(service):
+    service.withdraw_with_retries(service.build_withdrawal())
+    path, withdrawal = (
+        service.history_directory / "gateway-history.sqlite",
+        service.build_withdrawal(),
+    )
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        service.node.faults[SEND] = lambda send: service.gateway.process.terminate() or send()
+        service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_refused_repetition_after_a_restart_blocks_no_payment(service):
+    service.chain.provider.make_request("anvil_setBalance", [service.sender, hex(2 * ETHER)])
+    withdrawal = service.build_withdrawal(4 * ETHER, gas=hex(21_000))
+    data = service.expect_error(withdrawal, -32000, "node_refused")
+    service.restart_gateway(keeps_history=True)
+    assert "error" in service.send_transaction(data["transaction"])
+    service.restart_gateway(keeps_history=True)
+    expect_unblocked_account(service)
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_disconnect_during_an_unknown_outcome_blocks_no_payment(service):
+    send_and_disconnect(service, service.build_withdrawal(), lambda _: 502)
+    expect_unblocked_account(service)
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_own_nonce_takes_no_reserved_nonce_after_a_restart(service):
+    service.stop_mining()
+    sends, withdrawal = [], service.build_withdrawal(nonce=0)
+    service.node.faults[SEND] = lambda forward_call: sends.append(forward_call) or 504
+    service.expect_error(service.build_withdrawal(**HIGH_FEES), -32002, "outcome_unknown")
+    service.restart_gateway(keeps_history=True)
+    answer = service.send_transaction(withdrawal)
+    sends[0]()
+    service.chain.provider.make_request("evm_mine", [])
+    if "result" in answer and service.chain.eth.get_balance(withdrawal["to"]) == 0:
+        raise KnownIssueError("the late send has replaced the acknowledged payment")
+
+
+def expect_unblocked_account(service):
+    """Raise `KnownIssueError` if a payment needs a cancellation first."""
+    withdrawal = service.build_withdrawal(1)
+    answer = service.send_transaction(withdrawal)
+    if "error" in answer:
+        assert answer["error"]["data"]["code"] == "nonce_blocked"
+        service.withdraw_with_retries(build_cancellation(service))
+        service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+        raise KnownIssueError("the payment got nonce_blocked until a cancellation")
