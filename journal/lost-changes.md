@@ -16,11 +16,10 @@ So the cancellation had to reach the nodes by any means, and was allowed to skip
 |---|---|
 | None, because the nodes have a signed record that outranks it | With its entry, so that it holds back nothing |
 | It revokes, disables or freezes | Always, also without its entry |
-| It revokes operators: a rotation | With its entry, and so with the destructions that it carries. The holders make those reversible for another period |
-| Any other that can be undone: a grant, an enabling, a schedule, a layout | Unless the nodes have a change of the same subject that is no ancestor of its entry |
-| One that cannot be undone: any other key becomes destroyed, a running node is fenced, a key has fewer than 3 shares | Only if the running command asks for the same: `key destroy` of those keys, `--fence-running`, `--accept-key-loss` |
+| Any other that can be undone: a grant, an enabling, a schedule, a layout, a rotation | Unless the nodes have a change of the same subject that is no ancestor of its entry |
+| One that cannot be undone: a key becomes destroyed (also by a rotation that omits its cancellation), a running node is fenced, a key has fewer than 3 shares | Only if the running command asks for the same: `key destroy` of those keys, `--fence-running`, `--accept-key-loss` |
 
-Whatever is not delivered is named, and the command exits with 1. So is each key that becomes destroyed with a rotation.
+Whatever is not delivered is named, and the command exits with 1.
 
 The holders have the second half of the rule, because a command controls only its own deliveries:
 **a holder whose process started after the submission of a destruction that it lacked counts the waiting period again, from its receipt of that destruction.**
@@ -31,12 +30,14 @@ The holders have the second half of the rule, because a command controls only it
 whether it comes from a command, a cluster file or a peer. A certificate needs 3 votes, and each vote needs the voter's own count. The receipt is stored under the destruction's digest; if a crash loses it, the next start makes the destruction late again.
 An ordinary destruction reaches processes that ran at its submission, so its timing is unchanged. Up to 2 holders that were down then erase by the others' certificate.
 
-**Without a rotation, a command erases no key after a cancellation.** A period only helps if somebody uses it, so commands still withhold what they can. A key becomes destroyed on the nodes only during a `key destroy` of that key. The check compares the key's status before and after the whole delivery, so a destruction passes
+**A command erases no key after a cancellation.** A period only helps if somebody uses it, so commands still withhold what they can. A key becomes destroyed on the nodes only during a `key destroy` of that key. The check compares the key's status before and after the whole delivery, so a destruction passes
 if the nodes or the same delivery have its cancellation. No other file matters, so an undelivered cancellation leaves a scheduled key, and never an erased one.
 If the restored disks themselves have the destruction, the holders erase as soon as all run. A cancellation then passes although the nodes have the destruction, or the command says that the key can be erased.
 
-**A destruction holds back no rotation.** The first version of this argument missed that withholding is not always the safe side: the retired operators stayed in power, and the new ones could revoke nothing.
-It also checked only the destructions of the delivery, but a rotation can omit the nodes' cancellation of an earlier one. The command now compares all key statuses. An omitted cancellation prevents the erasure (T6), and the status needs another `key enable`.
+**A rotation is no exception.** Withholding it has a cost: the retired operators stay in power, and the new ones can revoke nothing. So one version delivered a rotation with its destructions, and relied on the holders' second period.
+That [erased cancelled keys](bugs/lost-rotation-erased-a-cancelled-key.md): the cancellation could be withheld or expired, and holders of 0.2.0-alpha.4 count no period. An erasure is permanent, and a withheld rotation is not.
+The check compares the status of every key before and after the certified entries, so an uncommitted cancellation counts for nothing. It withholds each destruction of a key that would become destroyed, or else the rotation that omits its cancellation, and repeats until no such key remains.
+The error names the way out: the new operators repeat `key destroy`, which delivers the rotation, and can then cancel. If the file has the cancellation, the error says not to destroy that key; it arrives with its destruction in one delivery, once the change between them passes.
 
 **A forced destruction needs the nodes' own files.** Without a quorum and without a key, `cluster sync` commits nothing, and offers a destruction that has no entry. A node with a log takes that only if the operators have copied it into its cluster file (T12).
 
@@ -72,7 +73,10 @@ Adding offline changes and rotations after the restore then found two more bugs,
 - **One grant.** The check merges a lost revocation before its entry, where T13 raises its number above the later grants. Lost grants then seemed outranked, until the entry lowered that number again.
   Only signed numbers now count for that.
 
-60,000 cases of the corrected model pass. The test has no clocks, no locks and no layouts, and it reproduces the order of `run_sync_pass` instead of calling it. The tests of `undelivered` and `commits` run the real commands.
+The model then allowed a destruction with a rotation, as the code did. Without that allowance it failed in 120 of 6,000 cases, 3 of them erasures after a cancellation.
+It now exempts the revocations behind a destruction and a rotation instead, and requires that the error names the key.
+
+The test has no clocks, no locks and no layouts, and it reproduces the order of `run_sync_pass` instead of calling it. The tests of `undelivered` and `commits` run the real commands.
 
 ## What it replaces
 
@@ -85,12 +89,15 @@ Adding offline changes and rotations after the restore then found two more bugs,
 
 - `cluster sync` completes no destruction, also none that was made with `--offline`. The operator repeats `key destroy`, which delivers the stored change. Until then, the later entries count as uncommitted.
 - A late destruction is erased one period later, and at least 10 s. That includes an offline one with which the nodes start, and one that 3 holders miss while they are down. Each node stores one more receipt per destruction change.
+- A submitter's clock that is behind makes a destruction seem late to holders that have just started. That adds one waiting period, and so does a kill of all nodes just after `key destroy`.
+- A lost rotation, and the revocations of its operators, wait for the repetition of an earlier `key destroy`. To keep that key, the new operators must destroy it and then cancel.
+- A cancellation by the new operators waits for every withheld change before it. Its key keeps its shares, but does not sign until then.
 - A delayed fencing or retirement that really loses keys needs its command again, or nodes that start with the file.
 - One more stored certificate for each entry with a destruction, a replacement or a retirement.
 
 ## What no rule can do
 
-- A node takes a rotation only with its certificate, or through a retired operator's key. So the new operators' revocations wait while an earlier replacement is withheld. Delivering that replacement would fence a running node, or lose keys, and no holder can delay a fencing. The new operators stop that node, or repeat `node approve --accept-key-loss`.
+- A node takes a rotation only with its certificate, or through a retired operator's key. So the new operators' revocations wait while an earlier destruction or replacement is withheld. Delivering a replacement would fence a running node, or lose keys, and no holder can delay a fencing. The new operators stop that node, or repeat `node approve --accept-key-loss`.
 - An older file delivers a grant whose revocation only a newer file has. The newer file ends it in either order.
 - A delivery of several pages that is cut between a destruction and its cancellation leaves the destruction, which the holders delay by one period.
 - A node that starts with a file takes all of it. That is the operators' way to overrule these checks. All holders then [count a destruction's period again](bugs/start-with-an-older-file-erased-a-key.md).

@@ -9,9 +9,9 @@
 **Cause.** The rule took withholding for the safe side, although a rotation is a revocation that needs its entry. And it examined only the destructions of a delivery, although a rotation can omit a cancellation.
 The model test exempted rotations from the first property, and checked the erasure instead of the status for the second.
 
-**Fix.** A rotation is delivered with the destructions that it carries. `cluster sync` names each key that becomes destroyed, and exits with 1. The holders [count another period](start-with-an-older-file-erased-a-key.md), in which `key enable` works.
+**Fix.** The first fix delivered a rotation with its destructions, and [erased cancelled keys](lost-rotation-erased-a-cancelled-key.md). Now the rotation is withheld in both cases, and the error names the key and the way out: `key destroy` by the new operators, and then `key enable`.
 A quorum of the new operators delivers a stored replacement by repeating `node approve --accept-key-loss`.
 
-**Open.** `cluster sync` alone still withholds a rotation behind such a replacement, and names the revocations. Delivering it unasked fenced restored holders and lost their keys, which is worse.
+**Open.** `cluster sync` alone still withholds a rotation behind a destruction or such a replacement, and names the revocations. Delivering those unasked lost keys, which is worse.
 
-**Tests.** `lost_changes_match_the_model_in_any_order`, `lost_destruction_holds_back_no_rotation`, `lost_rotation_that_omits_a_cancellation_names_the_key`, `new_operators_repeat_a_lost_replacement_that_precedes_their_rotation`.
+**Tests.** `lost_changes_match_the_model_in_any_order`, `new_operators_repeat_and_cancel_a_lost_destruction_that_precedes_their_rotation`, `lost_rotation_that_omits_a_cancellation_names_the_key`, `new_operators_repeat_a_lost_replacement_that_precedes_their_rotation`.

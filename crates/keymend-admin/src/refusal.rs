@@ -127,12 +127,19 @@ pub enum Refusal {
     )]
     UnrequestedDestruction { key_ids: Vec<KeyId> },
     #[error(
-        "with the rotation of the cluster file, key_id {} is DESTROYED on the nodes. The holders \
-         erase it after another waiting period, unless they have a cancellation. To keep it, \
-         synchronize every newer cluster file, or run `keymend key enable` as the new operators",
+        "it makes key_id {} destroyed, and the nodes lack a rotation. A newer cluster file can have \
+         the cancellation, so synchronize those first. Otherwise repeat `keymend key destroy` as the \
+         new operators, with all such keys in one command, which also delivers the rotation. To keep \
+         such a key, stop one of its holders before that, and run `keymend key enable` afterwards",
         format_list(key_ids)
     )]
     RotatedDestruction { key_ids: Vec<KeyId> },
+    #[error(
+        "it destroys key_id {}, whose cancellation is withheld or follows a withheld change. Do not \
+         destroy that key: both are delivered once the cause of the other changes is removed",
+        format_list(key_ids)
+    )]
+    CancelledDestruction { key_ids: Vec<KeyId> },
     #[error("the operators have abandoned the entry {entry} with `keymend cluster override-lock`")]
     OverriddenEntry { entry: ChangeDigest },
     #[error(

@@ -32,43 +32,31 @@ impl<'a> Intent<'a> {
         if let Self::Change(own) = self { Some(own) } else { None }
     }
 
-    /// Returns the keys that become destroyed if the rotations of `next` follow `state`, except those
-    /// whose status this command sets.
-    pub(super) fn list_rotated_destructions(
-        self,
-        state: &ClusterState,
-        next: &ClusterState,
-    ) -> Vec<KeyId> {
-        if next.get_operator_link() == state.get_operator_link() {
-            return Vec::new();
-        }
-        let mut key_ids = BTreeSet::from_iter(next.get_key_statuses().keys().copied());
-        key_ids.retain(|key_id| becomes_destroyed(key_id, state, next));
-        for record in self.get_change().into_iter().flat_map(Change::get_records) {
-            if let Record::KeyStatus(key) = record {
-                key_ids.remove(&key.key_id);
-            }
-        }
-        Vec::from_iter(key_ids)
-    }
-
     /// P10: fails if this command was not asked to destroy all of `key_ids`. An erasure cannot be
     /// undone, and neither a lock nor a cluster file shows whether a cancellation has followed it.
-    pub(super) fn check_destructions(
-        self,
-        key_ids: impl Iterator<Item = KeyId>,
-    ) -> Result<(), Refusal> {
-        let requested =
-            BTreeSet::from_iter(self.get_change().into_iter().flat_map(list_destroyed_keys));
-        let key_ids = Vec::from_iter(key_ids.filter(|key_id| !requested.contains(key_id)));
+    fn check_destructions(self, key_ids: impl Iterator<Item = KeyId>) -> Result<(), Refusal> {
+        let key_ids = self.list_unrequested_keys(key_ids);
         ensure!(key_ids.is_empty(), Refusal::UnrequestedDestruction { key_ids });
         Ok(())
     }
+
+    /// Returns those of `key_ids` that this command was not asked to destroy.
+    pub(super) fn list_unrequested_keys(self, key_ids: impl Iterator<Item = KeyId>) -> Vec<KeyId> {
+        let requested =
+            BTreeSet::from_iter(self.get_change().into_iter().flat_map(list_destroyed_keys));
+        key_ids.filter(|key_id| !requested.contains(key_id)).collect()
+    }
 }
 
-pub(super) fn becomes_destroyed(key_id: &KeyId, state: &ClusterState, next: &ClusterState) -> bool {
-    next.get_key_status(key_id) == KeyStatus::Destroyed
-        && state.get_key_status(key_id) != KeyStatus::Destroyed
+/// Returns the keys that are destroyed in `next`, and not in `state`.
+pub(super) fn list_new_destructions(
+    state: &ClusterState,
+    next: &ClusterState,
+) -> impl Iterator<Item = KeyId> {
+    next.get_key_statuses().keys().copied().filter(|key_id| {
+        next.get_key_status(key_id) == KeyStatus::Destroyed
+            && state.get_key_status(key_id) != KeyStatus::Destroyed
+    })
 }
 
 pub(super) fn list_destroyed_keys(change: &Change) -> impl Iterator<Item = KeyId> {
@@ -160,6 +148,10 @@ impl Session {
         }
         let mut state = predecessors.state.clone();
         let refusal = state.merge_changes(std::slice::from_ref(signed)).refused.pop();
+        // T6: a rotation can omit a cancellation.
+        if matches!(change, Change::Rotation { .. }) && !matches!(route, Route::LostEntry { .. }) {
+            intent.check_destructions(list_new_destructions(&predecessors.state, &state))?;
+        }
         // The voters have verified the changes of an entry, which can list omitted ones (T14).
         if matches!(route, Route::ClusterFile { .. }) {
             refusal.map_or(Ok(()), |(_, error)| Err(error))?;

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keymend_types::ChangeDigest;
-use keymend_types::cluster::{Admission, Change, ClusterState, Record, SignedChange};
+use keymend_types::cluster::{Admission, Change, ClusterState, KeyStatus, Record, SignedChange};
+use keymend_types::{ChangeDigest, KeyId};
 
 use super::Session;
-use super::delayed::{Intent, becomes_destroyed, list_destroyed_keys};
+use super::delayed::{Intent, list_destroyed_keys, list_new_destructions};
 use super::withheld::is_replacement;
 use crate::Refusal;
 use crate::checks::{Predecessors, Route};
@@ -30,8 +30,8 @@ impl Session {
     /// Selects the certified entries that `nodes` lack and that can be delivered.
     ///
     /// P10: together they destroy no key that `intent` does not name. So a destruction passes if the
-    /// nodes or a deliverable entry have its cancellation. It also passes with a rotation that carries
-    /// it, because that revokes operators. The holders then count its waiting period again.
+    /// nodes or a deliverable entry have its cancellation.
+    /// A rotation is withheld if it omits the nodes' cancellation of a destruction that they have.
     pub(super) async fn select_file_entries(
         &self,
         nodes: &Self,
@@ -40,22 +40,48 @@ impl Session {
         let (node_state, mut withheld) = (nodes.get_state(), BTreeMap::new());
         loop {
             let checked = self.check_file_entries(nodes, intent, withheld.clone()).await;
-            let (state, initial_count) = (&checked.predecessors.state, withheld.len());
-            let is_rotated = state.get_operator_link() != node_state.get_operator_link();
-            let precedes_rotation =
-                |signed: &&SignedChange| is_rotated && state.is_carried(&signed.compute_digest());
-            for signed in checked.items.iter().filter(|signed| !precedes_rotation(signed)) {
-                let Ok(change) = signed.parse_body() else { continue };
-                let key_ids = list_destroyed_keys(&change)
-                    .filter(|key_id| becomes_destroyed(key_id, &node_state, state));
-                if let Err(refusal) = intent.check_destructions(key_ids) {
-                    withheld.insert(signed.compute_digest(), refusal.to_string());
+            let destroyed = list_new_destructions(&node_state, &checked.predecessors.state);
+            let unrequested = BTreeSet::from_iter(intent.list_unrequested_keys(destroyed));
+            let (mut refusals, mut last_rotation) = (BTreeMap::new(), None);
+            for signed in &checked.items {
+                let (digest, Ok(change)) = (signed.compute_digest(), signed.parse_body()) else {
+                    continue;
+                };
+                let mut key_ids = Vec::from_iter(list_destroyed_keys(&change));
+                key_ids.retain(|key_id| unrequested.contains(key_id));
+                if !key_ids.is_empty() {
+                    refusals.insert(digest, self.describe_destruction(key_ids, &node_state));
+                } else if matches!(change, Change::Rotation { .. }) {
+                    last_rotation = Some(digest);
                 }
             }
+            if let Some(digest) = last_rotation
+                && refusals.is_empty()
+                && !unrequested.is_empty()
+            {
+                let key_ids = Vec::from_iter(unrequested);
+                refusals.insert(digest, self.describe_destruction(key_ids, &node_state));
+            }
+            let initial_count = withheld.len();
+            withheld.extend(refusals);
             if withheld.len() == initial_count {
                 return checked;
             }
         }
+    }
+
+    /// Returns the reason to withhold a change that makes `key_ids` destroyed in `node_state`.
+    fn describe_destruction(&self, key_ids: Vec<KeyId>, node_state: &ClusterState) -> String {
+        let (state, mut cancelled) = (&self.initial_state, key_ids.clone());
+        cancelled.retain(|key_id| state.get_key_status(key_id) != KeyStatus::Destroyed);
+        let refusal = if !cancelled.is_empty() {
+            Refusal::CancelledDestruction { key_ids: cancelled }
+        } else if state.get_operator_link() != node_state.get_operator_link() {
+            Refusal::RotatedDestruction { key_ids }
+        } else {
+            Refusal::UnrequestedDestruction { key_ids }
+        };
+        refusal.to_string()
     }
 
     /// Checks the certified entries that `nodes` lack. One that lists a `withheld` change fails.

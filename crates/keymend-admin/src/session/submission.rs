@@ -97,11 +97,7 @@ impl Session {
         let intent = Intent::Change(change);
         let file_changes = self.check_file_changes(intent).await;
         self.check_withheld_changes(change, &file_changes)?;
-        for error in
-            [file_changes.require_no_destruction(), self.check_dropped_changes(Some(change))]
-                .into_iter()
-                .filter_map(Result::err)
-        {
+        if let Err(error) = self.check_dropped_changes(Some(change)) {
             self.report_warning(error);
         }
         let is_new = !previous.get_changes().contains_key(&digest);

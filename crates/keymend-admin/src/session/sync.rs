@@ -83,17 +83,11 @@ impl Session {
                 self.report_note(describe_locked_entries(&locked_entries));
             }
         }
-        let mut causes =
-            [file_changes.require_deliverable(), file_changes.require_no_destruction()]
-                .into_iter()
-                .filter_map(Result::err);
-        let refusal = causes.next();
-        causes.for_each(|error| self.report_warning(error));
         // Any other error of the commit is a consequence of nodes that lack the state.
         let is_lock_failed =
             matches!(commit_result, Err(Error::Refused(Refusal::FailedLock { .. })));
         let mut results = [delivery.check_nodes(|_| true), commit_result];
-        if let (Err(error), true) = (&results[1], refusal.is_some()) {
+        if let (Err(error), true) = (&results[1], !file_changes.withheld.is_empty()) {
             self.report_warning(format_error(error));
         }
         if is_lock_failed {
@@ -101,7 +95,7 @@ impl Session {
         }
         self.report_undelivered_restrictions(&file_changes);
         let result = (session.save_state())
-            .and_then(|()| refusal.map_or(Ok(()), Err))
+            .and_then(|()| file_changes.require_deliverable())
             .and_then(|()| session.check_dropped_changes(None))
             .and_then(|()| sender.check_early_restrictions(previous))
             .and(results.into_iter().collect::<Result<()>>())
@@ -111,11 +105,7 @@ impl Session {
 
     /// Like [`Self::sync_nodes`] without a key, but only `node_ids` must store the state.
     pub async fn deliver_to_nodes(&self, node_ids: &[NodeId]) -> Result<()> {
-        let file_changes = self.check_file_changes(Intent::Other).await;
-        file_changes.require_deliverable()?;
-        if let Err(error) = file_changes.require_no_destruction() {
-            self.report_warning(error);
-        }
+        self.check_file_changes(Intent::Other).await.require_deliverable()?;
         self.deliver_state(None).await.check_nodes(|node_id| node_ids.contains(node_id))
     }
 

@@ -27,9 +27,6 @@ pub(super) struct FileChanges {
     dropped_entries: BTreeSet<ChangeDigest>,
     /// A committed change that only a certificate of `dropped_entries` can deliver.
     dependent_change: Option<ChangeDigest>,
-    /// P10: the keys that become destroyed with a rotation, which carries their destruction or omits
-    /// their cancellation.
-    destroyed_keys: Vec<KeyId>,
     /// The other changes, if they need a new entry.
     pub(super) undelivered: Vec<SignedChange>,
     /// A session with what the nodes have, and with the deliverable entries and restrictions. It is
@@ -44,13 +41,6 @@ impl FileChanges {
             return Ok(());
         }
         Err(Refusal::WithheldChanges { reasons: self.describe_reasons() }.into())
-    }
-
-    /// Fails if the delivery destroys a key that the command does not name.
-    pub(super) fn require_no_destruction(&self) -> Result<()> {
-        let key_ids = self.destroyed_keys.clone();
-        ensure!(key_ids.is_empty(), Refusal::RotatedDestruction { key_ids });
-        Ok(())
     }
 
     /// Fails if the deletion of the withheld changes would lose another, committed one.
@@ -164,9 +154,18 @@ impl Session {
         };
         let dependent_change =
             undelivered.iter().find(needs_certificate).map(SignedChange::compute_digest);
+        // The new operators can repeat no cancellation before their rotation. A schedule erases nothing.
+        let lacks_rotation =
+            certified_state.get_operator_link() != self.initial_state.get_operator_link();
+        let needs_repetition = |change: &Change| {
+            let is_destroyed =
+                |key_id| certified_state.get_key_status(&key_id) == KeyStatus::Destroyed;
+            is_cancellation(change, &certified_state)
+                && (!lacks_rotation || list_cancellation_keys(change).into_iter().any(is_destroyed))
+        };
         for (digest, reason) in &mut withheld {
             let change = self.initial_state.get_changes().get(digest).map(SignedChange::parse_body);
-            if change.iter().flatten().any(|change| is_cancellation(change, &certified_state)) {
+            if change.iter().flatten().any(needs_repetition) {
                 reason.push_str("; it cancels a destruction, so repeat `keymend key enable` now, or the key can be ERASED");
             }
         }
@@ -178,11 +177,8 @@ impl Session {
             (!is_restriction(signed), signed.submission.map(|signature| signature.submitted_at_ms))
         });
         items.extend(undelivered.iter().take_while(|signed| is_restriction(signed)).cloned());
-        let destroyed_keys =
-            intent.list_rotated_destructions(&nodes.get_state(), &predecessors.state);
         nodes.client.merge_changes(&items);
         FileChanges {
-            destroyed_keys,
             withheld,
             dropped_entries,
             dependent_change,

@@ -196,14 +196,14 @@ fn open_session(state: &ClusterState, stopped: &BTreeSet<NodeId>) -> Session {
 }
 
 /// Delivers `file` to `nodes` in the steps of [`Session::sync_nodes`]. With `has_key`, the command has
-/// the key of the file's operator. Returns whether it succeeds.
+/// the key of the file's operator. Returns its error message if it fails.
 pub(super) async fn sync_file(
     file: &ClusterState,
     nodes: &mut ClusterState,
     stopped: &BTreeSet<NodeId>,
     has_key: bool,
     intent: Intent<'_>,
-) -> bool {
+) -> Result<(), String> {
     let (mut merged, now_ms) = (file.clone(), get_unix_time_ms());
     merged.merge_history(&nodes.list_portable_changes(), Admission::Pending);
     let session = open_session(&merged, stopped);
@@ -224,8 +224,7 @@ pub(super) async fn sync_file(
     deliver_state(&deliverable);
     // The command also fails if a rotation omits a change of the file that no node enforces.
     let is_file_merged = file.get_changes().keys().all(|digest| nodes.is_omission_known(digest));
-    checked.require_deliverable().is_ok()
-        && checked.require_no_destruction().is_ok()
-        && is_file_merged
-        && nodes.get_digest() == deliverable.get_digest()
+    checked.require_deliverable().map_err(|error| error.to_string())?;
+    let is_complete = is_file_merged && nodes.get_digest() == deliverable.get_digest();
+    is_complete.then_some(()).ok_or_else(|| "the nodes lack changes of the file".into())
 }

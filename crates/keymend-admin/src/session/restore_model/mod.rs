@@ -107,16 +107,20 @@ fn compute_model(actions: &[Action]) -> BTreeMap<Subject, (BTreeSet<Permission>,
     model
 }
 
-/// Returns whether the nodes can refuse the operators of a `lost` action: a `later` rotation has retired
-/// them, or their own rotation follows a replacement, or a grant that a `later` action can outdate.
-fn may_lack_operators(lost: &[Action], later: &[Action]) -> bool {
+/// Returns whether the nodes can refuse the operators of an action of `history` from `backup_index` on:
+/// a `later` rotation has retired them, or their own rotation follows a destruction, a replacement, or
+/// a grant that a `later` action can outdate.
+fn may_lack_operators(history: &[Action], backup_index: usize, later: &[Action]) -> bool {
+    let (restored, lost) = history.split_at(backup_index);
     let may_be_withheld = |action: &Action| match action {
-        Action::Replace | Action::ReplaceWithKeyLoss => true,
-        Action::Disable(_) | Action::SetPermissions([]) | Action::Destroy | Action::Rotate => false,
+        Action::Destroy | Action::Replace | Action::ReplaceWithKeyLoss => true,
+        Action::Disable(_) | Action::SetPermissions([]) | Action::Rotate => false,
         _ => !later.is_empty(),
     };
     let rotation_index = lost.iter().rposition(|action| *action == Action::Rotate);
+    let may_omit_cancellation = restored.contains(&Action::Destroy) && !later.is_empty();
     later.contains(&Action::Rotate)
+        || (rotation_index.is_some() && may_omit_cancellation)
         || lost[..rotation_index.unwrap_or(0)].iter().any(may_be_withheld)
 }
 
@@ -173,8 +177,9 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
         let random_index = rng.random_range(backup_index + 1..=newest_index);
         let file_index = if rng.random() { newest_index } else { random_index };
         let (previous, has_key) = (nodes.clone(), stopped.len() < THRESHOLD && rng.random());
-        let is_success =
+        let result =
             sync_file(&files[file_index], &mut nodes, &stopped, has_key, Intent::Sync).await;
+        let is_success = result.is_ok();
         description += &format!("; file {file_index}, has_key {has_key}, is_success {is_success}");
         has_used_newest |= file_index == newest_index;
         has_succeeded |= file_index == newest_index && is_success;
@@ -182,18 +187,18 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
             true => Ok(()),
             false => Err((property, description.clone())),
         };
-        let is_rotated = nodes.get_operator_link() != previous.get_operator_link();
         let has_status =
             |state: &ClusterState| state.get_key_status(&get_key_id(0)) == KeyStatus::Destroyed;
         check(
-            !has_status(&nodes) || has_status(&previous) || (is_rotated && !is_success),
-            "a key becomes destroyed only with a rotation, and the command then fails",
-        )?;
-        // The holders count another period, in which a newer file can deliver its cancellation.
-        let is_erasure_delayed = is_rotated && !later_model.contains_key(&Subject::Key(0));
-        check(
-            !is_destroyed(&nodes) || is_destroyed(&previous) || was_destroyed || is_erasure_delayed,
+            !is_destroyed(&nodes) || is_destroyed(&previous) || was_destroyed,
             "no key is destroyed after a cancellation",
+        )?;
+        check(!has_status(&nodes) || has_status(&previous), "no key becomes destroyed unasked")?;
+        let lacks_destruction = file_index == newest_index && was_destroyed && !has_status(&nodes);
+        let is_key_named = result.is_err_and(|text| text.contains(&get_key_id(0).to_string()));
+        check(
+            is_key_named || !lacks_destruction || !later.is_empty(),
+            "the error names the key of a withheld destruction",
         )?;
         let replaced = list_replaced_nodes(&nodes);
         let fenced = &replaced - &list_replaced_nodes(&previous);
@@ -216,7 +221,7 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
             check(is_restricted || !has_succeeded, "no restriction is lost with exit code 0")?;
             let needs_no_entry =
                 matches!(last_action, Action::Disable(_) | Action::SetPermissions([]))
-                    && !may_lack_operators(&history[backup_index..], &later);
+                    && !may_lack_operators(&history, backup_index, &later);
             check(
                 is_restricted || !has_used_newest || !needs_no_entry,
                 "a revocation or disabling is delivered without its entry",
@@ -228,7 +233,7 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
     let (replaced, destruction) = (list_replaced_nodes(file), build_destruction(file));
     if replaced.len() < THRESHOLD && !ends_offline {
         let intent = if is_destroyed(file) { Intent::Change(&destruction) } else { Intent::Sync };
-        let is_success = sync_file(file, &mut nodes, &replaced, false, intent).await;
+        let is_success = sync_file(file, &mut nodes, &replaced, false, intent).await.is_ok();
         if !is_success || nodes.get_digest() != file.get_digest() {
             return Err(("the newest file restores a safe history", description));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keymend_admin::Session;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
-use keymend_protocol::cluster::Record;
+use keymend_protocol::cluster::{KeyStatus, Record};
 use keymend_testbed::LocalCluster;
 use tokio::time::Instant;
 
@@ -587,23 +587,71 @@ async fn lost_cancellation_holds_for_a_key_that_was_disabled_before_its_schedule
     workspace.build_command("cluster sync").output().unwrap();
     assert_ne!(
         workspace.load_state().get_key_status(&key_id.parse().unwrap()),
-        keymend_types::cluster::KeyStatus::Destroyed,
+        KeyStatus::Destroyed,
         "an older file destroys a key despite its cancellation"
     );
 }
 
-/// The backups precede the destruction, so the shares return. Its schedule's period has ended.
-#[tokio::test(flavor = "multi_thread")]
-async fn lost_destruction_holds_back_no_rotation() {
-    let workspace = Workspace::new();
-    let (cluster, key_id) = start_copied_cluster(&workspace).await;
+async fn fetch_key_status(cluster: &LocalCluster, key_id: &str) -> KeyStatus {
+    crate::commits::fetch_node_state(cluster, 1).await.get_key_status(&key_id.parse().unwrap())
+}
+
+/// The restore loses a destruction, a rotation and the revocation of `vendor`.
+async fn lose_destruction_and_rotation(workspace: &Workspace) -> (LocalCluster, String) {
+    let (cluster, key_id) = start_copied_cluster(workspace).await;
     let key = format!("{key_id} {APPROVAL}");
     workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1ms"));
     workspace.run_command(&format!("key destroy {key}"));
-    workspace.run_command(&format!("{} {APPROVAL} {NEW_APPROVAL}", build_rotation(&workspace)));
+    workspace.run_command(&format!("{} {APPROVAL} {NEW_APPROVAL}", build_rotation(workspace)));
     workspace.run_command(&format!("client revoke vendor {NEW_APPROVAL}"));
-    restore_disks(&workspace, &cluster).await;
-    workspace.expect_error(1, "cluster sync --cluster lost.json", "`keymend key enable`");
+    restore_disks(workspace, &cluster).await;
+    (cluster, key_id)
+}
+
+/// The restore loses the destruction of the first key, a rotation, the destruction of the second key
+/// and the cancellation of the first.
+async fn lose_cancellation_after_rotation(workspace: &Workspace) -> (LocalCluster, String, String) {
+    let (cluster, key_id, other_id) = start_scheduled_cluster(workspace).await;
+    workspace.run_command(&format!(
+        "key schedule-destruction {other_id} --waiting-period 1ms {APPROVAL}"
+    ));
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    for command in [
+        format!("key destroy {key_id} {APPROVAL}"),
+        format!("{} {APPROVAL} {NEW_APPROVAL}", build_rotation(workspace)),
+        format!("key destroy {other_id} {NEW_APPROVAL}"),
+        format!("key enable {key_id} {NEW_APPROVAL}"),
+    ] {
+        workspace.run_with_code(4, &command);
+    }
+    restore_disks(workspace, &cluster).await;
+    (cluster, key_id, other_id)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_rotation_delivers_no_destruction_without_its_cancellation() {
+    let workspace = Workspace::new();
+    let (cluster, key_id, other_id) = lose_cancellation_after_rotation(&workspace).await;
+    workspace.run_with_code(1, "cluster sync --cluster lost.json");
+    assert_ne!(fetch_key_status(&cluster, &key_id).await, KeyStatus::Destroyed);
+    let reason = format!("key_id {key_id}, whose cancellation");
+    let output = workspace.build_command("cluster sync --cluster lost.json").output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(message.contains(&reason) && !message.contains("ERASED"), "{message}");
+    workspace.run_command(&format!("key destroy {other_id} {NEW_APPROVAL} --cluster lost.json"));
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+/// The backups precede the destruction, so the shares return. Its schedule's period has ended.
+#[tokio::test(flavor = "multi_thread")]
+async fn new_operators_repeat_and_cancel_a_lost_destruction_that_precedes_their_rotation() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = lose_destruction_and_rotation(&workspace).await;
+    workspace.expect_error(1, "cluster sync --cluster lost.json", "as the new operators");
+    let command = format!("layout set-rate 9 {NEW_APPROVAL} --cluster lost.json");
+    workspace.expect_error(1, &command, &key_id);
+    assert_ne!(fetch_key_status(&cluster, &key_id).await, KeyStatus::Destroyed);
+    workspace.run_command(&format!("key destroy {key_id} {NEW_APPROVAL} --cluster lost.json"));
     workspace.run_command(&format!("key enable {key_id} {NEW_APPROVAL} --cluster lost.json"));
     assert_eq!(read_client_status(&workspace, "vendor"), "revoked");
     workspace.run_command(&format!("sign {key_id} --message 00"));
@@ -621,6 +669,8 @@ async fn lost_rotation_that_omits_a_cancellation_names_the_key() {
     workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
     workspace.run_command(&format!("{SYNC} --cluster destroyed.json"));
     workspace.expect_error(1, "cluster sync --cluster lost.json", &key_id);
+    assert_eq!(fetch_key_status(&cluster, &key_id).await, KeyStatus::Enabled);
+    workspace.run_command(&format!("key destroy {key_id} {NEW_APPROVAL} --cluster lost.json"));
     workspace.run_command(&format!("key enable {key_id} {NEW_APPROVAL} --cluster lost.json"));
     workspace.run_command(&format!("sign {key_id} --message 00"));
 }
@@ -667,12 +717,38 @@ async fn forced_destruction_is_taken_only_from_the_files_of_the_nodes() {
         workspace.run_with_code(4, "cluster sync");
         let state = crate::commits::fetch_node_state(&cluster, 5).await;
         let status = state.get_key_status(&key_id.parse().unwrap());
-        assert_eq!(status == keymend_types::cluster::KeyStatus::Destroyed, is_copied);
+        assert_eq!(status == KeyStatus::Destroyed, is_copied);
     }
 }
 
 mod known_issues {
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a withheld destruction holds back a lost revocation")]
+    async fn lost_revocation_holds_behind_a_withheld_destruction_and_a_rotation() {
+        let workspace = Workspace::new();
+        let _cluster = lose_destruction_and_rotation(&workspace).await;
+        workspace.run_with_code(1, "cluster sync --cluster lost.json");
+        assert_eq!(
+            read_client_status(&workspace, "vendor"),
+            "revoked",
+            "known issue: a withheld destruction holds back a lost revocation"
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a withheld destruction holds back a lost cancellation")]
+    async fn lost_cancellation_holds_behind_a_rotation_and_a_withheld_destruction() {
+        let workspace = Workspace::new();
+        let (cluster, key_id, _) = lose_cancellation_after_rotation(&workspace).await;
+        workspace.run_with_code(1, "cluster sync --cluster lost.json");
+        assert_eq!(
+            fetch_key_status(&cluster, &key_id).await,
+            KeyStatus::Enabled,
+            "known issue: a withheld destruction holds back a lost cancellation"
+        );
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: a withheld replacement holds back a lost revocation")]
