@@ -11,7 +11,7 @@ No rule at the nodes can order that queue. With every large client in the bulk w
 ## Decision
 
 `keymend-client/src/admission.rs` limits the open single calls to those that end within 100 ms, by Little's law. The excess waits before it is signed, so it costs the nodes nothing.
-It takes the same 8,192 permits as a call that a node has refused, so the released promise holds: such a burst loses no call, and further ones fail with `overloaded`, now after 50 ms.
+The first version, d8eb415b, refused the excess beyond 8,192 calls or half of the timeout, and [Results](#results) measures it. The limit now [only reorders calls](#the-limit-must-not-refuse).
 
 | Signal for the limit | Why not, or why |
 |---|---|
@@ -37,7 +37,7 @@ The full scenario on an idle 32-core EPYC without IFMA, built without LTO; **one
 | 90 ms, with every large client in the bulk window | 167,119 | 116,308 | 130; 239 | 0 | 0.89 | 2,476 | 1 |
 | 70 ms | 101,579 | 181,886 | 123; 211 | 0 | 0.95 | 3,769 | 58 |
 
-The final code, on such a machine, in 3 alternating runs. The commits also differ in other changes.
+That version's final code, on such a machine, in 3 alternating runs. The commits also differ in other changes.
 
 | Commit | On time | Failed | Median of the successes, ms | Their p90; p99, ms | Failed creations | Rebuild, s | CPU per attempt, µs |
 |---|---|---|---|---|---|---|---|
@@ -51,6 +51,28 @@ The rebuild needed no change. Its threads have a low priority, and probably star
 the runtime was an unbounded queue, where the documented one holds 8,192 calls.
 
 At 4b1ff1eb, in one run each, `overload` passed with a maximum of 120 ms, and `combined/main-job` still failed, with 205 late requests.
+
+## The limit must not refuse
+
+The first version [failed calls that used to succeed](bugs/client-admission-failed-calls.md). A waiting call now takes no permit, and starts after half of its timeout whatever the window says.
+So no mistake of the signal or the window can lower the rate at which calls start. Under an overload that outlasts this wait, the order is again that of arrival, and every call is late.
+
+20 nodes and the client on 8 cores of a busy machine, with the scenario's bursts and rebuild, and a switch in one binary. Each figure is one run.
+
+| Base rate; requested signatures | Longest wait | On time | Failed | p99 of the successes, ms | Failed creations | Rebuild, s |
+|---|---|---|---|---|---|---|
+| 3,500/s; 94,647 | No limit | 12,546 | 0 | 3,974 | 0 | 5.3 |
+| | **Half of the timeout** | 66,953 | 0 | 5,204 | 0 | 0.9 |
+| | A quarter | 29,243 | 0 | 3,944 | 0 | 0.8 |
+| 5,500/s; 126,791 | No limit | 4,762; 2,639 | 11; 2,810 | 8,618; 9,180 | 347; 516 | 5.9; 7.3 |
+| | **Half of the timeout** | 21,130; 25,375 | 0; 279 | 9,035; 10,220 | 0; 0 | 2.8; 2.7 |
+
+The full scenario was not run again. Its base rate alone is near the capacity, as in the last rows, so it probably misses its 9,000 timely signatures/s, which the first version reached by refusing a third of the calls.
+Its expectations are unchanged.
+
+Any reordering delays some call. One that would have ended just within its timeout can therefore miss it: the p99 above is 0.4 to 1.2 s higher.
+
+Not built: a wait for the whole timeout, or a refusal of calls that cannot start in time at the measured rate. Both keep the timely rate in a lasting overload, but starve calls that succeed in order of arrival.
 
 ## CPU per attempt: the target of 800 µs is missed
 

@@ -5,20 +5,20 @@
 //! signed or sent. `journal/client-admission.md` has the measurements.
 //!
 //! The window applies only once both the runtime's timers and the calls are late. Latency alone is no
-//! evidence, because a slow network or a fault raises it too.
+//! evidence, because a slow network or a fault raises it too. The window only reorders calls: it refuses
+//! none, and each starts after a bounded part of its timeout.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_types::KeyId;
-use keymend_types::api::{ErrorCode, Item, RequestError, Response};
+use keymend_types::api::{Item, Response};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::dispatch::RetryPolicy;
 use crate::{Client, Error, Result};
 
 /// The smallest window. The runtime's lag is sampled from half as many open calls on.
@@ -26,6 +26,8 @@ const MIN_CALL_COUNT: usize = 128;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// The mean delay of a timer from which the runtime counts as behind. An idle one has about 1 ms.
 const MAX_LAG: Duration = Duration::from_millis(5);
+/// Longer delays count as this one, so that an occasional pause of the process stays below `MAX_LAG`.
+const MAX_LAG_SAMPLE: Duration = Duration::from_millis(10);
 /// The window applies for this long after the latest congestion.
 const LIMIT_DURATION: Duration = Duration::from_secs(1);
 /// The time constant of the rate at which calls end.
@@ -33,6 +35,12 @@ const SMOOTHING_TIME: Duration = Duration::from_millis(400);
 /// The window holds the calls that end within the latency target divided by this. By Little's law, that
 /// is their mean latency while it is full.
 const WINDOW_LATENCY_DIVISOR: u32 = 3;
+/// The window holds at least the calls that end within this multiple of the shortest call duration.
+const MIN_DURATION_FACTOR: f32 = 1.5;
+/// The shortest call duration is measured anew after this time.
+const MIN_DURATION_LIFETIME: Duration = Duration::from_secs(10);
+/// A call starts regardless of the window after it has waited for its timeout divided by this.
+const MAX_WAIT_DIVISOR: u32 = 2;
 /// A call is late after it has waited for the latency target divided by this.
 const FRESH_WAIT_DIVISOR: u32 = 6;
 /// Late calls start only while less than this part of the window is in use.
@@ -51,6 +59,8 @@ pub(crate) struct CallAdmission {
     next_serial: u64,
     /// The size of the window, and the time from which it decays.
     window: Option<(f32, Instant)>,
+    /// The shortest recent duration of a successful call, without its wait, and the time of that call.
+    min_duration: Option<(Duration, Instant)>,
     limited_until: Option<Instant>,
     /// The calls that can still be on time. They are served round-robin over their keys.
     fresh_calls: BTreeMap<Option<KeyId>, VecDeque<WaitingCall>>,
@@ -72,8 +82,10 @@ struct CallPermit<'a>(&'a Client, CallId);
 impl Drop for CallPermit<'_> {
     fn drop(&mut self) {
         let (mut admission, now) = (self.0.shared.admission.lock(), Instant::now());
-        let increase =
-            (self.0.latency_target / WINDOW_LATENCY_DIVISOR).div_duration_f32(SMOOTHING_TIME);
+        let min_duration = admission.min_duration.map_or(Duration::ZERO, |(duration, _)| duration);
+        let increase = (self.0.latency_target / WINDOW_LATENCY_DIVISOR)
+            .max(min_duration.mul_f32(MIN_DURATION_FACTOR))
+            .div_duration_f32(SMOOTHING_TIME);
         admission.window = Some((admission.get_window_size(now) + increase, now));
         admission.open_calls.remove(&self.1);
         admission.start_waiting_calls(now);
@@ -84,6 +96,15 @@ impl CallAdmission {
     fn get_window_size(&self, now: Instant) -> f32 {
         let (size, updated_at) = self.window.unwrap_or((0.0, now));
         size * (-(now - updated_at).div_duration_f32(SMOOTHING_TIME)).exp()
+    }
+
+    fn record_call_duration(&mut self, now: Instant, duration: Duration) {
+        let is_replaced = |(minimum, measured_at)| {
+            duration <= minimum || now - measured_at >= MIN_DURATION_LIFETIME
+        };
+        if self.min_duration.is_none_or(is_replaced) {
+            self.min_duration = Some((duration, now));
+        }
     }
 
     fn has_free_slot(&self, now: Instant) -> bool {
@@ -164,7 +185,7 @@ async fn monitor_runtime(admission: Arc<Mutex<CallAdmission>>, latency_target: D
         let due_at = Instant::now() + SAMPLE_INTERVAL;
         sleep_until(due_at).await;
         let (mut admission, now) = (admission.lock(), Instant::now());
-        mean_lag = (3 * mean_lag + (now - due_at)) / 4;
+        mean_lag = (3 * mean_lag + (now - due_at).min(MAX_LAG_SAMPLE)) / 4;
         if mean_lag >= MAX_LAG && admission.is_congested(now, latency_target) {
             admission.limited_until = Some(now + LIMIT_DURATION);
         } else if admission.limited_until <= Some(now) {
@@ -218,47 +239,41 @@ impl Client {
         let (_permit, client) = match slot {
             Ok(permit) => (permit, self),
             Err(receiver) => {
-                let permit = CallPermit(self, self.wait_for_slot(receiver, started).await?);
+                let permit = CallPermit(self, self.wait_for_slot(receiver, started).await);
                 // Calls are combined only if their timeouts are equal.
                 let step = self.timeout / 64;
                 let waited = step * started.elapsed().div_duration_f32(step).ceil() as u32;
                 (permit, &self.with_timeout(self.timeout.saturating_sub(waited)))
             }
         };
+        let sent_at = Instant::now();
         // A waiting call stays small.
-        Box::pin(client.send_item(item)).await.map_err(|error| match error {
+        let response = Box::pin(client.send_item(item)).await.map_err(|error| match error {
             Error::Timeout { last_error, .. } => {
                 Error::Timeout { timeout: self.timeout, last_error }
             }
             error => error,
-        })
+        })?;
+        self.shared.admission.lock().record_call_duration(Instant::now(), sent_at.elapsed());
+        Ok(response)
     }
 
-    /// Waits as a fresh call, and then as long as a call that a node has refused as `overloaded`.
-    async fn wait_for_slot(
-        &self,
-        receiver: oneshot::Receiver<CallId>,
-        started: Instant,
-    ) -> Result<CallId> {
-        let (latency_target, max_wait) = (self.latency_target, self.timeout / 2);
+    /// Waits as a fresh call, then as a late one, and finally exceeds the window.
+    async fn wait_for_slot(&self, receiver: oneshot::Receiver<CallId>, started: Instant) -> CallId {
+        let (latency_target, max_wait) = (self.latency_target, self.timeout / MAX_WAIT_DIVISOR);
         let fresh_wait = max_wait.min(latency_target / FRESH_WAIT_DIVISOR);
         if let Some(call_id) = wait_for_start(receiver, started + fresh_wait).await {
-            return Ok(call_id);
+            return call_id;
         }
-        let message = "the client has too little CPU time for its open calls";
-        let error = Error::Refused(RequestError::new(ErrorCode::Overloaded, message));
-        let mut retries = RetryPolicy::default();
-        while !retries.is_error_final(self, started.elapsed(), true, &error) {
-            let (reply, receiver) = oneshot::channel();
-            {
-                let mut admission = self.shared.admission.lock();
-                admission.late_calls.push_back(WaitingCall { latency_target, reply });
-                admission.start_waiting_calls(Instant::now());
-            }
-            if let Some(call_id) = wait_for_start(receiver, started + max_wait).await {
-                return Ok(call_id);
-            }
+        let (reply, receiver) = oneshot::channel();
+        {
+            let mut admission = self.shared.admission.lock();
+            admission.late_calls.push_back(WaitingCall { latency_target, reply });
+            admission.start_waiting_calls(Instant::now());
         }
-        Err(error)
+        let call_id = wait_for_start(receiver, started + max_wait).await;
+        call_id.unwrap_or_else(|| {
+            self.shared.admission.lock().open_call(Instant::now(), latency_target)
+        })
     }
 }

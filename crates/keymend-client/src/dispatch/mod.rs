@@ -18,7 +18,7 @@ use keymend_types::decision::Hedge;
 use tokio::time::{Instant, sleep_until};
 
 use self::refusals::Refusals;
-pub(crate) use self::retry::RetryPolicy;
+use self::retry::RetryPolicy;
 pub(crate) use self::timer::CHECK_INTERVAL;
 use self::timer::HedgeTimer;
 use crate::connection::STALL_TIMEOUT;

@@ -22,7 +22,7 @@ const SLOW_RETRY_DIVISOR: u32 = 3;
 
 /// The retries of one request.
 #[derive(Default)]
-pub(crate) struct RetryPolicy {
+pub(super) struct RetryPolicy {
     pub(super) retry_at: Option<Instant>,
     refusal_count: u32,
     delay_count: u32,
@@ -101,7 +101,7 @@ impl RetryPolicy {
     /// A bounded number of requests wait for an overload to end, for half of the timeout. So a
     /// burst loses none, and an open-loop caller's requests do not pile up. Once a single call has
     /// waited in vain, no other does while the overload lasts. The wait for an outage to end does not count.
-    pub(crate) fn is_error_final(
+    pub(super) fn is_error_final(
         &mut self,
         client: &Client,
         age: Duration,

@@ -1,11 +1,12 @@
 //! S6: a client whose runtime lacks CPU time.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use keymend_types::api::ErrorCode;
+use keymend_types::NodeId;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, advance, sleep};
 
+use super::fixture::NODE_COUNT;
 use super::mock::MockCluster;
 use crate::{Client, Result};
 
@@ -67,21 +68,90 @@ async fn burst_beyond_the_cpu_time_leaves_its_capacity_on_time_and_loses_no_call
     assert!(calls.iter().all(|(result, _)| result.is_ok()));
 }
 
+/// In order of arrival, the last call would take 4 s.
 #[tokio::test(start_paused = true)]
-async fn sustained_lack_of_cpu_time_fails_the_excess_quickly_and_without_an_attempt() {
+async fn sustained_lack_of_cpu_time_fails_no_call_that_fits_into_its_timeout() {
     let cluster = MockCluster::start().await;
-    let client = cluster.create_client().with_timeout(Duration::from_secs(2));
+    let client = cluster.create_client().with_timeout(Duration::from_secs(6));
     cluster.set_delay(Some(Duration::from_millis(4)));
     let calls = run_calls(&cluster, &client, 2 * CALL_INTERVAL, Duration::ZERO).await;
-    let errors = calls[ONSET_COUNT * 3 / 2..].iter().filter(|(result, _)| result.is_err());
-    assert!(errors.clone().count() >= ONSET_COUNT / 5);
-    for (result, latency) in errors {
-        assert_eq!(result.as_ref().unwrap_err().get_code(), Some(ErrorCode::Overloaded));
-        assert!(*latency < client.latency_target, "{latency:?}");
+    assert_eq!(calls.iter().filter(|(result, _)| result.is_err()).count(), 0);
+}
+
+/// Blocks the runtime for `pause_ms` after each `interval_ms`, until the task is aborted.
+fn spawn_pauses(pause_ms: u64, interval_ms: u64) -> JoinHandle<()> {
+    tokio::spawn(async move {
+        loop {
+            sleep(Duration::from_millis(interval_ms)).await;
+            advance(Duration::from_millis(pause_ms)).await;
+        }
+    })
+}
+
+/// Runs the calls of [`run_calls`]. All nodes are paused for `outage` from 0.5 s on.
+async fn run_calls_during_outage(
+    cluster: &MockCluster,
+    client: &Client,
+    outage: Duration,
+) -> Vec<(Result<()>, Duration)> {
+    assert_eq!(client.connect_all().await, []);
+    let pause_nodes = async {
+        sleep(Duration::from_millis(500)).await;
+        cluster.shared.set_paused((1..=NODE_COUNT).map(NodeId).collect());
+        sleep(outage).await;
+        cluster.shared.set_paused(Vec::new());
+    };
+    tokio::join!(run_calls(cluster, client, Duration::ZERO, Duration::ZERO), pause_nodes).0
+}
+
+#[tokio::test(start_paused = true)]
+async fn lag_fails_no_call_during_an_outage_within_the_timeout() {
+    for (pause_ms, interval_ms) in [(30, 270), (20, 1)] {
+        let cluster = MockCluster::start().await;
+        let client = cluster.create_client().with_timeout(Duration::from_secs(10));
+        let pauses = spawn_pauses(pause_ms, interval_ms);
+        let calls = run_calls_during_outage(&cluster, &client, client.timeout * 6 / 10).await;
+        pauses.abort();
+        let failure_count = calls.iter().filter(|(result, _)| result.is_err()).count();
+        assert_eq!(failure_count, 0, "a pause of {pause_ms} ms");
     }
-    let sent_ids =
-        BTreeSet::from_iter(cluster.get_log().iter().map(|(_, sent)| sent.item.request_id));
-    assert_eq!(sent_ids.len(), calls.iter().filter(|(result, _)| result.is_ok()).count());
+}
+
+/// With the second pattern, the runtime's lag is permanent, so the window applies.
+#[tokio::test(start_paused = true)]
+async fn long_round_trip_keeps_its_throughput_after_a_stall() {
+    for (pause_ms, interval_ms) in [(30, 70), (15, 1)] {
+        let cluster = MockCluster::start().await;
+        let client = cluster.create_client();
+        cluster.set_delay(Some(Duration::from_millis(200)));
+        let pauses = spawn_pauses(pause_ms, interval_ms);
+        let calls = run_calls_during_outage(&cluster, &client, Duration::from_millis(400)).await;
+        pauses.abort();
+        assert!(calls.iter().all(|(result, _)| result.is_ok()), "a pause of {pause_ms} ms");
+        let last_calls = &calls[ONSET_COUNT * 3 / 2..];
+        let timely_count = count_timely_calls(&client, last_calls);
+        assert_eq!(timely_count, last_calls.len(), "a pause of {pause_ms} ms");
+    }
+}
+
+/// The burst exceeds the 8,192 calls that may wait after a node's refusal, and meets an active window.
+#[tokio::test(start_paused = true)]
+async fn large_burst_beside_a_lag_loses_no_call() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client();
+    assert_eq!(client.connect_all().await, []);
+    cluster.set_delay(Some(Duration::from_millis(280)));
+    let pauses = spawn_pauses(20, 1);
+    let spawn_call = |_| {
+        let (client, arguments) = (client.clone(), cluster.build_arguments(1, b"").0);
+        tokio::spawn(async move { client.sign(arguments).await.is_err() })
+    };
+    let mut calls = Vec::from_iter((0..200).map(spawn_call));
+    sleep(Duration::from_millis(280)).await;
+    calls.extend((0..10_000).map(spawn_call));
+    let failures = futures_util::future::try_join_all(calls).await.unwrap();
+    pauses.abort();
+    assert_eq!(failures.into_iter().filter(|has_failed| *has_failed).count(), 0);
 }
 
 /// Both latencies exceed that of a full window.
