@@ -63,8 +63,15 @@ impl Mistakes {
         self.may_omit_changes = true;
     }
 
-    pub(crate) fn finish_rotation(&mut self) {
+    /// T6: an omitted schedule disables its key until the operators adopt its cancellation. That can
+    /// happen before the next check, so this records the statuses that the nodes have now.
+    pub(crate) fn finish_rotation(&mut self, cluster: &Cluster) {
         self.carried_changes = None;
+        for (key_id, key) in &mut self.cancellations {
+            if is_disabled_on_any_node(cluster, key_id) {
+                key.last_disabled_at = Some(cluster.get_time());
+            }
+        }
     }
 
     /// T6: returns whether a rotation has omitted the change `digest`.
@@ -131,15 +138,17 @@ impl Mistakes {
         duration: Duration,
     ) -> impl Iterator<Item = KeyId> {
         let was_disabled = move |(key_id, key): &(&KeyId, &Cancellations)| {
-            let is_disabled_on = |node_id| {
-                cluster.get_node(node_id).get_cluster_state().get_key_status(key_id)
-                    != KeyStatus::Enabled
-            };
             key.last_disabled_at.is_some_and(|time| time + duration >= cluster.get_time())
-                || cluster.list_running_nodes().into_iter().any(is_disabled_on)
+                || is_disabled_on_any_node(cluster, key_id)
         };
         self.cancellations.iter().filter(was_disabled).map(|(key_id, _)| *key_id)
     }
+}
+
+fn is_disabled_on_any_node(cluster: &Cluster, key_id: &KeyId) -> bool {
+    cluster.list_running_nodes().into_iter().any(|node_id| {
+        cluster.get_node(node_id).get_cluster_state().get_key_status(key_id) != KeyStatus::Enabled
+    })
 }
 
 impl Checker {

@@ -127,7 +127,7 @@ impl Simulation {
         if let Some(rotation) = self.proposals.rotation.take() {
             note!(self, "adopt the changes that the rotation omitted");
             self.cluster.publish_rotation(rotation);
-            self.checker.mistakes.finish_rotation();
+            self.checker.mistakes.finish_rotation(&self.cluster);
             self.cluster.adopt_omitted_changes();
         }
     }
@@ -139,5 +139,70 @@ impl Simulation {
         for node_id in recipients.iter() {
             self.cluster.submit_changes(node_id, std::slice::from_ref(proposal));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keymend_protocol::api::{ErrorCode, Operation, Response};
+    use keymend_protocol::message::Message;
+
+    use super::super::profile::Profile;
+    use super::*;
+    use crate::{ClusterOptions, TraceLevel, Verdict, create_sign_arguments};
+
+    /// T6: the key is disabled only between the rotation and the adoptions, with no check between them.
+    #[test]
+    fn omitted_schedule_may_end_an_open_signing_request() {
+        let mut rng = rand::SeedableRng::seed_from_u64(0);
+        let mut profile = Profile::generate(&mut rng);
+        profile.options = ClusterOptions { node_count: 7, ..ClusterOptions::default() };
+        profile.initial_key_count = 1;
+        let mut simulation = Simulation::from_profile(profile, rng, TraceLevel::Off);
+        simulation.create_initial_keys().unwrap();
+        let key_id = simulation.list_confirmed_keys()[0];
+        let holder = simulation.cluster.get_holders(key_id)[0];
+        let request = simulation.cluster.create_request(Operation::GetKey(key_id));
+        let handle = simulation.send_request(holder.into(), request).unwrap();
+        simulation.run_for(Duration::from_secs(1)).unwrap();
+        let Ok(Response::Key(key)) = simulation.cluster.find_reply(handle).unwrap().result.clone()
+        else {
+            panic!("the read of key_id {key_id} failed")
+        };
+
+        simulation.proposals.rotation = Some(simulation.cluster.propose_rotation());
+        simulation.checker.mistakes.start_rotation(&simulation.cluster);
+        // The omitted layout and approvals end the attempt, so the node routes the request again.
+        let drained = simulation.cluster.get_holders(key_id)[4];
+        let added = simulation.cluster.add_node();
+        simulation.cluster.change_layout(&[added], &[drained]);
+        simulation.run_for(Duration::from_secs(10)).unwrap();
+        for node_id in simulation.cluster.get_holders(key_id).into_iter().filter(|id| *id != holder)
+        {
+            simulation.cluster.replace_node(node_id);
+            simulation.run_for(Duration::from_secs(10)).unwrap();
+        }
+        simulation.cluster.schedule_destruction(key_id);
+        let state = simulation.cluster.get_cluster_state();
+        let status = state.propose_key_status(key_id, KeyStatus::Enabled);
+        let cancellation = simulation.publish_records(vec![status]);
+        simulation.checker.mistakes.record_cancellation(&simulation.cluster, key_id, cancellation);
+        simulation.run_for(Duration::from_secs(1)).unwrap();
+
+        simulation.cluster.set_frame_hook(|_, _, frame| match frame.message {
+            Message::Sign(_) => Verdict::Drop,
+            _ => Verdict::Deliver,
+        });
+        let operation = Operation::Sign(create_sign_arguments(&key, [7; 32]));
+        let request = simulation.cluster.create_request(operation);
+        let handle = simulation.send_request(holder.into(), request).unwrap();
+        simulation.run_for(Duration::from_millis(10)).unwrap();
+        simulation.finish_rotation();
+        simulation.run_for(Duration::from_secs(1)).unwrap();
+        let result = &simulation.cluster.find_reply(handle).unwrap().result;
+        assert!(
+            result.as_ref().is_err_and(|error| error.code == ErrorCode::KeyDisabled),
+            "{result:?}"
+        );
     }
 }

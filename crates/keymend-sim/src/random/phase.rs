@@ -33,7 +33,7 @@ impl Simulation {
     }
 
     /// Sends the creations at once. Only a tiny limit may refuse one, which must then succeed alone.
-    fn create_initial_keys(&mut self) -> CheckResult {
+    pub(super) fn create_initial_keys(&mut self) -> CheckResult {
         (0..self.profile.initial_key_count).for_each(|_| self.send_creation());
         let has_tiny_limits = self.profile.options.limits != Limits::default();
         let check_answers =
