@@ -11,3 +11,18 @@ kept them from merging a peer's state within the 2.5 s of T3, so they served as 
 The threat model names the limit.
 
 **Test.** `restored_majority_of_an_earlier_cell_omits_a_key_until_it_has_merged`: 2 such nodes omit nothing, and 3 do until they have merged.
+
+## The limit outlasts the majority
+
+**Found by** seed 194033745 at c59fdaa8 (K4): a read got `key_not_found`.
+
+**Cause.** The same limit. Backups of 4 of a cell's first 7 nodes were restored after it had grown to 11. With pages of one change and 10% frame loss, they served and finished
+their rounds among themselves. One of them then merged, which ended the check's exemption. The other 3 were holders of the key in the old layout, and still lacked the newest one 13 s after their start.
+K3 needs the majority only at one instant, and a round stays valid until its node learns of a layout.
+
+**The check.** It now also exempts a node of such a majority while at least 3 of them, itself included, lack the newest layout. That is a wider exemption, and the one that the threat model states.
+In return, an exempt node's requests go to another node, where they used to be skipped, and the last check exempts no node by this rule.
+
+**Not built.** A node could withhold denials once a page has shown it a valid layout that it lacks. That only shortens the window: a real page has 256 KiB, and the majority can be cut off before the first.
+
+**Test.** `restored_majority_of_an_earlier_cell_denies_a_key_while_three_holders_have_not_merged`: 3 such nodes deny the key, and 2 do not.

@@ -343,6 +343,47 @@ fn restored_majority_of_an_earlier_cell_omits_a_key_until_it_has_merged() {
     }
 }
 
+/// The same limit: a finished round stays valid after another node of its majority has merged.
+#[test]
+fn restored_majority_of_an_earlier_cell_denies_a_key_while_three_holders_have_not_merged() {
+    let (mut cluster, ..) = start_with_key(7);
+    cluster.run_for(SPREAD_TIME);
+    let original = cluster.list_nodes();
+    let backups = take_backups(&cluster, &original);
+    let old_layout = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
+    let added = [(); 4].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &[]);
+    cluster.wait_until("the key has moved", can_retire);
+    cluster.retire_old_layouts();
+    cluster.run_for(SPREAD_TIME);
+    let key_id = create_named_key(&mut cluster).record.key_id;
+    cluster.run_for(SPREAD_TIME);
+    let restored = old_layout.select_holders(key_id.get_seed())[..4].to_vec();
+    let drop_changes = |cluster: &mut Cluster, unmerged_count: usize| {
+        let unmerged = restored[..unmerged_count].to_vec();
+        drop_messages(cluster, move |_, recipient, message| {
+            unmerged.contains(&recipient)
+                && matches!(message, Message::Link(LinkMessage::Changes { .. }))
+        });
+    };
+    drop_changes(&mut cluster, 4);
+    restore_nodes(&mut cluster, &backups, &restored);
+    cluster.run_for(10 * SECOND);
+    for unmerged_count in [3, 2] {
+        drop_changes(&mut cluster, unmerged_count);
+        cluster.run_for(5 * SECOND);
+        let merged = cluster.get_node(restored[unmerged_count]).get_cluster_state();
+        assert_eq!(merged.get_digest(), cluster.get_cluster_state().get_digest());
+        let request = cluster.create_request(Operation::GetKey(key_id));
+        let result = cluster.execute_key_request(restored[0], request);
+        let is_denied = result.is_err_and(|error| error.code == ErrorCode::KeyNotFound);
+        assert_eq!(is_denied, unmerged_count == 3);
+    }
+    cluster.clear_frame_hook();
+    cluster.run_for(5 * SECOND);
+    assert_key_remembered(&mut cluster, restored[0], key_id);
+}
+
 #[test]
 fn lost_key_keeps_its_name_in_another_cell() {
     let options = ClusterOptions { node_count: 24, cell_count: 2, ..Default::default() };
