@@ -20,9 +20,8 @@ The threat model names the limit.
 their rounds among themselves. One of them then merged, which ended the check's exemption. The other 3 were holders of the key in the old layout, and still lacked the newest one 13 s after their start.
 K3 needs the majority only at one instant, and a round stays valid until its node learns of a layout.
 
-**The check.** It now also exempts a node of such a majority while at least 3 of them, itself included, lack the newest layout. That is a wider exemption, and the one that the threat model states.
-In return, an exempt node's requests go to another node, where they used to be skipped, and the last check exempts no node by this rule.
+**Open.** It also happens at 6f5ce54e. Commit 3ff04a84 exempted such nodes from the check. A model review took that back, because a denied key is a wrong answer, so the seed still fails.
 
 **Not built.** A node could withhold denials once a page has shown it a valid layout that it lacks. That only shortens the window: a real page has 256 KiB, and the majority can be cut off before the first.
 
-**Test.** `restored_majority_of_an_earlier_cell_denies_a_key_while_three_holders_have_not_merged`: 3 such nodes deny the key, and 2 do not.
+**Test.** `restored_majority_of_an_earlier_cell_denies_no_key` expects the failure with 3 such nodes, and none with 2.

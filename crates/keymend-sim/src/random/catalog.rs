@@ -96,13 +96,10 @@ impl Simulation {
         backups.push(std::mem::take(&mut self.backups));
 
         self.disturb_minority(&target, &backups);
-        let outdated_majority: NodeSet = (self.list_running_nodes().iter())
-            .filter(|node_id| is_in_outdated_majority(&self.cluster, *node_id))
-            .collect();
         for _ in 0..12 {
             let delay = self.draw_duration(Duration::from_secs(2));
             self.cluster.run_for(delay);
-            self.check_keys_remembered(&keys, outdated_majority)?;
+            self.check_keys_remembered(&keys)?;
         }
         note!(self, "every node returns after the restores");
         self.cluster.clear_frame_hook();
@@ -120,7 +117,7 @@ impl Simulation {
             }
             self.cluster.run_for(Duration::from_millis(500));
         }
-        self.check_keys_remembered(&keys, NodeSet::default())
+        self.check_keys_remembered(&keys)
     }
 
     /// Usually adds nodes to a single cell, until the holders of a key are a minority of it.
@@ -208,25 +205,10 @@ impl Simulation {
     }
 
     /// No read denies a key, no listing omits it, no name repeats, and no holder overlooks it.
-    ///
-    /// K3: the nodes in `outdated_majority` may have finished their rounds among themselves. That
-    /// result lasts until each has merged, so they can deny a key while 3 of them are outdated.
-    fn check_keys_remembered(
-        &mut self,
-        keys: &[SpreadKey],
-        outdated_majority: NodeSet,
-    ) -> CheckResult {
+    fn check_keys_remembered(&mut self, keys: &[SpreadKey]) -> CheckResult {
         let running = self.list_running_nodes();
-        let unmerged: NodeSet = ((outdated_majority & running).iter())
-            .filter(|node_id| !has_newest_layout(&self.cluster, *node_id))
-            .collect();
-        let is_exempt = |node_id: &NodeId| {
-            is_in_outdated_majority(&self.cluster, *node_id)
-                || (unmerged.len() >= THRESHOLD && unmerged.contains(*node_id))
-        };
-        let exempt: NodeSet = running.iter().filter(is_exempt).collect();
-        let drawn = self.draw_node(running).filter(|node_id| !exempt.contains(*node_id));
-        let entry_node = drawn.or_else(|| self.draw_node(running - exempt));
+        let Some(node_id) = self.draw_node(running) else { return Ok(()) };
+        let is_within_limit = !is_in_outdated_majority(&self.cluster, node_id);
         for SpreadKey { row, name } in keys {
             let key_id = row.key_id;
             for holder in self.cluster.get_holders(key_id).into_iter() {
@@ -243,7 +225,9 @@ impl Simulation {
                     "node_id {holder} reports a complete recovery with {report:?}, below {row:?}"
                 );
             }
-            let Some(node_id) = entry_node else { continue };
+            if !is_within_limit {
+                continue;
+            }
             let creation = name.clone().map(build_creation);
             for operation in [Operation::GetKey(key_id)].into_iter().chain(creation) {
                 let request = self.cluster.create_request(operation);
@@ -253,8 +237,8 @@ impl Simulation {
                 }
             }
         }
-        let Some(node_id) = entry_node else { return Ok(()) };
-        let Some(listed) = list_all_keys(&mut self.cluster, node_id) else { return Ok(()) };
+        let listed = is_within_limit.then(|| list_all_keys(&mut self.cluster, node_id));
+        let Some(listed) = listed.flatten() else { return Ok(()) };
         for key_id in keys.iter().map(|key| key.row.key_id) {
             require!(listed.contains(&key_id), "K4", "node_id {node_id} omits key_id {key_id}");
         }

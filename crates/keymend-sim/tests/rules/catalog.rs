@@ -343,9 +343,10 @@ fn restored_majority_of_an_earlier_cell_omits_a_key_until_it_has_merged() {
     }
 }
 
-/// The same limit: a finished round stays valid after another node of its majority has merged.
+/// K4: a finished round stays valid after another node of its majority has merged.
 #[test]
-fn restored_majority_of_an_earlier_cell_denies_a_key_while_three_holders_have_not_merged() {
+#[should_panic(expected = "known issue: 3 outdated holders deny an existing key")]
+fn restored_majority_of_an_earlier_cell_denies_no_key() {
     let (mut cluster, ..) = start_with_key(7);
     cluster.run_for(SPREAD_TIME);
     let original = cluster.list_nodes();
@@ -369,19 +370,20 @@ fn restored_majority_of_an_earlier_cell_denies_a_key_while_three_holders_have_no
     drop_changes(&mut cluster, 4);
     restore_nodes(&mut cluster, &backups, &restored);
     cluster.run_for(10 * SECOND);
-    for unmerged_count in [3, 2] {
+    let denials = [3, 2].map(|unmerged_count| {
         drop_changes(&mut cluster, unmerged_count);
         cluster.run_for(5 * SECOND);
         let merged = cluster.get_node(restored[unmerged_count]).get_cluster_state();
         assert_eq!(merged.get_digest(), cluster.get_cluster_state().get_digest());
         let request = cluster.create_request(Operation::GetKey(key_id));
         let result = cluster.execute_key_request(restored[0], request);
-        let is_denied = result.is_err_and(|error| error.code == ErrorCode::KeyNotFound);
-        assert_eq!(is_denied, unmerged_count == 3);
-    }
+        result.is_err_and(|error| error.code == ErrorCode::KeyNotFound)
+    });
     cluster.clear_frame_hook();
     cluster.run_for(5 * SECOND);
     assert_key_remembered(&mut cluster, restored[0], key_id);
+    assert!(!denials[1], "2 outdated holders deny an existing key");
+    assert!(!denials[0], "known issue: 3 outdated holders deny an existing key");
 }
 
 #[test]
