@@ -19,7 +19,7 @@ So the cancellation had to reach the nodes by any means, and was allowed to skip
 | Any other that can be undone: a grant, an enabling, a schedule, a layout, a rotation | Unless the nodes have a change of the same subject that is no ancestor of its entry |
 | One that cannot be undone: a key becomes destroyed (also by a rotation that omits its cancellation), a running node is fenced, a key has fewer than 3 shares | Only if the running command asks for the same: `key destroy` of those keys, `--fence-running`, `--accept-key-loss` |
 
-Whatever is not delivered is named, and the command exits with 1.
+Each withheld change is named, and the command exits with 1. Of the changes that only wait behind one, it names the restrictions and the keys of the cancellations.
 
 The holders have the second half of the rule, because a command controls only its own deliveries:
 **a holder whose process started after the submission of a destruction that it lacked counts the waiting period again, from its receipt of that destruction.**
@@ -30,14 +30,17 @@ The holders have the second half of the rule, because a command controls only it
 whether it comes from a command, a cluster file or a peer. A certificate needs 3 votes, and each vote needs the voter's own count. The receipt is stored under the destruction's digest; if a crash loses it, the next start makes the destruction late again.
 An ordinary destruction reaches processes that ran at its submission, so its timing is unchanged. Up to 2 holders that were down then erase by the others' certificate.
 
-**A command erases no key after a cancellation.** A period only helps if somebody uses it, so commands still withhold what they can. A key becomes destroyed on the nodes only during a `key destroy` of that key. The check compares the key's status before and after the whole delivery, so a destruction passes
-if the nodes or the same delivery have its cancellation. No other file matters, so an undelivered cancellation leaves a scheduled key, and never an erased one.
-If the restored disks themselves have the destruction, the holders erase as soon as all run. A cancellation then passes although the nodes have the destruction, or the command says that the key can be erased.
+**A command delivers no destruction that it was not asked for.** A period only helps if somebody uses it, so commands still withhold what they can. A key becomes destroyed on the nodes only during a `key destroy` of that key. The check compares the key's status before and after the whole delivery, so a destruction passes
+if the nodes or the same delivery have its cancellation. No other file matters, so an undelivered cancellation of a lost destruction leaves a scheduled key.
+
+**That does not protect a key whose destruction the restored disks have.** Its holders erase it as soon as all run, and its cancellation can wait behind a rotation and a withheld change. Only a stopped holder then keeps the key.
+So `cluster sync` compares each key's status in the merged state with that on the nodes after the delivery, and [warns of each cancellation that they lack](bugs/undelivered-cancellation-was-not-reported.md). Other commands warn if a change is withheld.
 
 **A rotation is no exception.** Withholding it has a cost: the retired operators stay in power, and the new ones can revoke nothing. So one version delivered a rotation with its destructions, and relied on the holders' second period.
 That [erased cancelled keys](bugs/lost-rotation-erased-a-cancelled-key.md): the cancellation could be withheld or expired, and holders of 0.2.0-alpha.4 count no period. An erasure is permanent, and a withheld rotation is not.
 The check compares the status of every key before and after the certified entries, so an uncommitted cancellation counts for nothing. It withholds each destruction of a key that would become destroyed, or else the rotation that omits its cancellation, and repeats until no such key remains.
-The error names the way out: the new operators repeat `key destroy`, which delivers the rotation, and can then cancel. If the file has the cancellation, the error says not to destroy that key; it arrives with its destruction in one delivery, once the change between them passes.
+The error names the way out: the new operators repeat `key destroy`, which delivers the rotation, and can then cancel. If the file has the cancellation, the error says not to destroy that key; it arrives with its destruction in one delivery, once the change between them passes. A cancellation without a commit never does: it needs a synchronization with a retired operator's key, and then `key enable`.
+`--discard-withheld` [refuses to delete such a rotation](bugs/discard-deleted-a-withheld-rotation.md).
 
 **A forced destruction needs the nodes' own files.** Without a quorum and without a key, `cluster sync` commits nothing, and offers a destruction that has no entry. A node with a log takes that only if the operators have copied it into its cluster file (T12).
 
@@ -74,9 +77,9 @@ Adding offline changes and rotations after the restore then found two more bugs,
   Only signed numbers now count for that.
 
 The model then allowed a destruction with a rotation, as the code did. Without that allowance it failed in 120 of 6,000 cases, 3 of them erasures after a cancellation.
-It now exempts the revocations behind a destruction and a rotation instead, and requires that the error names the key.
+It now exempts the revocations behind a rotation and a destruction that can be withheld instead, and requires that the error names the key.
 
-The test has no clocks, no locks and no layouts, and it reproduces the order of `run_sync_pass` instead of calling it. The tests of `undelivered` and `commits` run the real commands.
+The test has no clocks, no locks, no layouts and no `--discard-withheld`, does not read warnings, and it reproduces the order of `run_sync_pass` instead of calling it. The tests of `undelivered` and `commits` run the real commands.
 
 ## What it replaces
 
@@ -91,7 +94,7 @@ The test has no clocks, no locks and no layouts, and it reproduces the order of 
 - A late destruction is erased one period later, and at least 10 s. That includes an offline one with which the nodes start, and one that 3 holders miss while they are down. Each node stores one more receipt per destruction change.
 - A submitter's clock that is behind makes a destruction seem late to holders that have just started. That adds one waiting period, and so does a kill of all nodes just after `key destroy`.
 - A lost rotation, and the revocations of its operators, wait for the repetition of an earlier `key destroy`. To keep that key, the new operators must destroy it and then cancel.
-- A cancellation by the new operators waits for every withheld change before it. Its key keeps its shares, but does not sign until then.
+- A cancellation by the new operators waits for every withheld change before it. Its key does not sign until then. If the restored disks have its destruction, it is erased unless a holder stays stopped.
 - A delayed fencing or retirement that really loses keys needs its command again, or nodes that start with the file.
 - One more stored certificate for each entry with a destruction, a replacement or a retirement.
 

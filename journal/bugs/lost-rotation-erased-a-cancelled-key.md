@@ -14,7 +14,7 @@ The list of keys to name counted an uncommitted cancellation as delivered. The m
 
 **Fix.** The exemption and that list are deleted. Only `key destroy` of a key lets it become destroyed, also by a rotation that omits its cancellation.
 
-**Open.** The rotation and its operators' changes wait until the new operators repeat `key destroy`, as the error says. So does a cancellation behind the destruction of another key; its key keeps its shares.
+**Open.** The rotation and its operators' changes wait until the new operators repeat `key destroy`, as the error says. So does a cancellation behind the destruction of another key; its key keeps its shares, [unless the restored disks have its destruction](undelivered-cancellation-was-not-reported.md).
 
 **Tests.** `lost_changes_match_the_model_in_any_order`, `lost_rotation_delivers_no_destruction_without_its_cancellation`, `new_operators_repeat_and_cancel_a_lost_destruction_that_precedes_their_rotation`
 and `lost_rotation_that_omits_a_cancellation_names_the_key` failed before the fix.

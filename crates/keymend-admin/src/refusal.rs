@@ -111,7 +111,8 @@ pub enum Refusal {
     #[error(
         "an interrupted command has left the entry {entry}, which comes first and now fails its \
          checks: {reason}. Remove the cause and repeat this command, or abandon that entry with \
-         `keymend cluster override-lock {entry}`"
+         `keymend cluster override-lock {entry}`. If it has a destruction that was cancelled since, \
+         do not repeat `keymend key destroy`: abandon the entry"
     )]
     FailedLock { entry: ChangeDigest, reason: String, destroyed_keys: Vec<KeyId> },
     #[error(
@@ -136,7 +137,9 @@ pub enum Refusal {
     RotatedDestruction { key_ids: Vec<KeyId> },
     #[error(
         "it destroys key_id {}, whose cancellation is withheld or follows a withheld change. Do not \
-         destroy that key: both are delivered once the cause of the other changes is removed",
+         destroy that key: both are delivered once the cause of the other changes is removed. \
+         If no other change is withheld and the nodes lack a rotation, run `keymend cluster sync` \
+         with the --operator-key of a retired operator, and then repeat `keymend key enable`",
         format_list(key_ids)
     )]
     CancelledDestruction { key_ids: Vec<KeyId> },

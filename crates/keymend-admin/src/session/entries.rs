@@ -24,6 +24,8 @@ pub(super) struct CheckedEntries {
     pub(super) items: Vec<SignedChange>,
     /// The reason for each withheld change.
     pub(super) withheld: BTreeMap<ChangeDigest, String>,
+    /// A rotation that passes its checks, and is withheld because it omits a cancellation.
+    pub(super) withheld_rotation: Option<ChangeDigest>,
 }
 
 impl Session {
@@ -38,6 +40,7 @@ impl Session {
         intent: Intent<'_>,
     ) -> CheckedEntries {
         let (node_state, mut withheld) = (nodes.get_state(), BTreeMap::new());
+        let mut withheld_rotation = None;
         loop {
             let checked = self.check_file_entries(nodes, intent, withheld.clone()).await;
             let destroyed = list_new_destructions(&node_state, &checked.predecessors.state);
@@ -60,12 +63,13 @@ impl Session {
                 && !unrequested.is_empty()
             {
                 let key_ids = Vec::from_iter(unrequested);
+                withheld_rotation = Some(digest);
                 refusals.insert(digest, self.describe_destruction(key_ids, &node_state));
             }
             let initial_count = withheld.len();
             withheld.extend(refusals);
             if withheld.len() == initial_count {
-                return checked;
+                return CheckedEntries { withheld_rotation, ..checked };
             }
         }
     }
@@ -98,7 +102,7 @@ impl Session {
         let mut entries = Vec::from_iter(state.list_log_changes());
         entries.retain(|signed| signed.is_entry() && is_missing(&signed.compute_digest()));
         if entries.is_empty() {
-            return CheckedEntries { predecessors, items, withheld };
+            return CheckedEntries { predecessors, items, withheld, withheld_rotation: None };
         }
         let overridden = list_overridden_entries(&node_state);
         let has_diverged = state.get_log_heads().len() > 1
@@ -167,7 +171,7 @@ impl Session {
         });
         predecessors.state = (*node_state).clone();
         let items = predecessors.state.merge_history(&items, Admission::Pending).accepted;
-        CheckedEntries { predecessors, items, withheld }
+        CheckedEntries { predecessors, items, withheld, withheld_rotation: None }
     }
 }
 

@@ -232,6 +232,9 @@ impl Session {
     /// Any other change could build on a withheld one. A restriction needs only its operators.
     fn check_withheld_changes(&self, change: &Change, file_changes: &FileChanges) -> Result<()> {
         let Err(error) = file_changes.require_deliverable() else { return Ok(()) };
+        if let Some(nodes) = &file_changes.node_session {
+            self.report_uncancelled_keys(&nodes.get_state());
+        }
         let kept = self.build_deliverable_state(file_changes);
         let has_operators = kept.get_operator_link() == self.get_state().get_operator_link();
         ensure!(change.is_restriction() && has_operators, error);

@@ -94,6 +94,7 @@ impl Session {
             results.reverse();
         }
         self.report_undelivered_restrictions(&file_changes);
+        self.report_undelivered_cancellations(&file_changes).await;
         let result = (session.save_state())
             .and_then(|()| file_changes.require_deliverable())
             .and_then(|()| session.check_dropped_changes(None))

@@ -91,6 +91,23 @@ fn list_cancellation_keys(change: &Change) -> Vec<KeyId> {
     key_ids.collect::<Option<_>>().unwrap_or_default()
 }
 
+/// P10: returns the keys that are scheduled or destroyed in `node_state`, although `state` cancels that.
+fn list_uncancelled_keys(state: &ClusterState, node_state: &ClusterState) -> BTreeSet<KeyId> {
+    let mut key_ids = BTreeSet::new();
+    for change in state.get_changes().values().flat_map(SignedChange::parse_body) {
+        key_ids.extend(change.get_records().iter().filter_map(|record| match record {
+            Record::KeyStatus(key) => Some(key.key_id),
+            _ => None,
+        }));
+    }
+    key_ids.retain(|key_id| match node_state.get_key_status(key_id) {
+        KeyStatus::Enabled | KeyStatus::Disabled => false,
+        KeyStatus::PendingDestruction { .. } => state.get_key_status(key_id) <= KeyStatus::Disabled,
+        KeyStatus::Destroyed => state.get_key_status(key_id) != KeyStatus::Destroyed,
+    });
+    key_ids
+}
+
 fn has_incarnations(state: &ClusterState, public_keys: &BTreeMap<NodeId, PublicKey>) -> bool {
     public_keys.iter().all(|(node_id, public_key)| {
         let current = state.get_current_incarnation(*node_id);
@@ -118,7 +135,7 @@ impl Session {
         intent: Intent<'_>,
     ) -> FileChanges {
         nodes.ancestry = Some(Ancestry::new(&self.initial_state, &nodes.get_state()).into());
-        let CheckedEntries { mut predecessors, mut items, mut withheld } =
+        let CheckedEntries { mut predecessors, mut items, mut withheld, withheld_rotation } =
             self.select_file_entries(&nodes, intent).await;
         let entries = self.initial_state.list_log_changes().filter(|signed| signed.is_entry());
         let mut dropped_entries: BTreeSet<_> = entries.map(SignedChange::compute_digest).collect();
@@ -152,8 +169,9 @@ impl Session {
                         && (is_cancellation(&change, &certified_state)
                             || (has_policy(&change) && is_current()))))
         };
-        let dependent_change =
-            undelivered.iter().find(needs_certificate).map(SignedChange::compute_digest);
+        let rotation = withheld_rotation.and_then(|key| self.initial_state.get_changes().get(&key));
+        let mut candidates = rotation.into_iter().chain(&undelivered);
+        let dependent_change = candidates.find(needs_certificate).map(SignedChange::compute_digest);
         // The new operators can repeat no cancellation before their rotation. A schedule erases nothing.
         let lacks_rotation =
             certified_state.get_operator_link() != self.initial_state.get_operator_link();
@@ -244,6 +262,42 @@ impl Session {
                     ));
                 }
             }
+        }
+    }
+
+    /// P10: names each key whose cancellation the merged state has and the nodes lack, whatever the
+    /// cause. Queries the nodes only if they lacked one before the delivery of `file_changes`.
+    pub(super) async fn report_undelivered_cancellations(&self, file_changes: &FileChanges) {
+        let Some(nodes) = &file_changes.node_session else { return };
+        let state = self.get_state();
+        if list_uncancelled_keys(&state, &nodes.get_state()).is_empty() {
+            return;
+        }
+        let session = self.open_other_session((*state).clone()).await;
+        let has_answers = session.get_cluster_status().is_some_and(|own| !own.statuses.is_empty());
+        let node_state = match has_answers {
+            true => session.build_node_state(),
+            false => Some((*nodes.get_state()).clone()),
+        };
+        node_state.iter().for_each(|node_state| self.report_uncancelled_keys(node_state));
+    }
+
+    /// Warns of each key that is scheduled or destroyed in `node_state` despite a cancellation.
+    pub(super) fn report_uncancelled_keys(&self, node_state: &ClusterState) {
+        for key_id in list_uncancelled_keys(&self.get_state(), node_state) {
+            let consequence = match node_state.get_key_status(&key_id) {
+                KeyStatus::Destroyed => {
+                    "it can be ERASED as soon as all its holders run. Keep one holder STOPPED until \
+                     the cancellation is in force"
+                }
+                _ => "it stays scheduled, and a destruction can erase it",
+            };
+            self.report_warning(format_args!(
+                "the cancellation of the destruction of key_id {key_id} is NOT IN FORCE, so \
+                 {consequence}. Deliver each withheld change, or run `keymend cluster sync` with the \
+                 --operator-key of an operator that the nodes have, who is a retired one if they \
+                 lack a rotation. If the cancellation itself is withheld, repeat `keymend key enable`"
+            ));
         }
     }
 

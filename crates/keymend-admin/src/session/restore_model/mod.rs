@@ -108,17 +108,35 @@ fn compute_model(actions: &[Action]) -> BTreeMap<Subject, (BTreeSet<Permission>,
 }
 
 /// Returns whether the nodes can refuse the operators of an action of `history` from `backup_index` on:
-/// a `later` rotation has retired them, or their own rotation follows a destruction, a replacement, or
-/// a grant that a `later` action can outdate.
+/// a `later` rotation has retired them, or their own rotation follows a replacement, a destruction
+/// without a deliverable cancellation, or a grant that a `later` action can outdate.
 fn may_lack_operators(history: &[Action], backup_index: usize, later: &[Action]) -> bool {
     let (restored, lost) = history.split_at(backup_index);
+    let is_replacement =
+        |action: &Action| matches!(action, Action::Replace | Action::ReplaceWithKeyLoss);
+    // The last action can be offline, and then cancels no committed destruction.
+    let may_stay_destroyed = || {
+        let model = compute_model(&history[..history.len() - 1]);
+        model.get(&Subject::Key(0)).is_some_and(|(_, action)| *action == Action::Destroy)
+            || history.last() == Some(&Action::Destroy)
+    };
     let may_be_withheld = |action: &Action| match action {
-        Action::Destroy | Action::Replace | Action::ReplaceWithKeyLoss => true,
+        Action::Replace | Action::ReplaceWithKeyLoss => true,
+        Action::Destroy => {
+            !later.is_empty() || history.iter().any(is_replacement) || may_stay_destroyed()
+        }
         Action::Disable(_) | Action::SetPermissions([]) | Action::Rotate => false,
         _ => !later.is_empty(),
     };
     let rotation_index = lost.iter().rposition(|action| *action == Action::Rotate);
-    let may_omit_cancellation = restored.contains(&Action::Destroy) && !later.is_empty();
+    let is_cancellation = |action: &Action| {
+        matches!(
+            action,
+            Action::Enable | Action::EnableBoth | Action::Disable(0) | Action::Schedule
+        )
+    };
+    let may_omit_cancellation =
+        restored.contains(&Action::Destroy) && later.iter().any(is_cancellation);
     later.contains(&Action::Rotate)
         || (rotation_index.is_some() && may_omit_cancellation)
         || lost[..rotation_index.unwrap_or(0)].iter().any(may_be_withheld)

@@ -62,6 +62,11 @@ async fn locked_destruction_is_finished_only_by_its_repetition() {
     leave_lock(&workspace, vec![destruction]).await;
     for command in [format!("layout set-rate 1 {APPROVAL}"), SYNC.into()] {
         workspace.expect_error(1, &command, "only `keymend key destroy` completes it");
+        workspace.expect_error(
+            1,
+            &command,
+            "do not repeat `keymend key destroy`: abandon the entry",
+        );
     }
     workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
     workspace.run_command(&format!("sign {key_id} --message 00"));

@@ -24,8 +24,8 @@ fn read_client_status(workspace: &Workspace, name: &str) -> serde_json::Value {
     clients.find(|client| client["name"] == name).unwrap()["status"].take()
 }
 
-/// Stops all nodes, replaces each directory `{target}-N` with a copy of `{source}-N`, and starts them.
-async fn copy_disks(workspace: &Workspace, cluster: &LocalCluster, source: &str, target: &str) {
+/// Stops all nodes, and replaces each directory `{target}-N` with a copy of `{source}-N`.
+async fn replace_disks(workspace: &Workspace, cluster: &LocalCluster, source: &str, target: &str) {
     for node_id in cluster.get_node_ids() {
         cluster.kill_node(node_id).await.unwrap();
         let [source, target] =
@@ -35,6 +35,11 @@ async fn copy_disks(workspace: &Workspace, cluster: &LocalCluster, source: &str,
         }
         assert!(Command::new("cp").arg("-a").args([source, target]).status().unwrap().success());
     }
+}
+
+/// Calls [`replace_disks`], and starts all nodes.
+async fn copy_disks(workspace: &Workspace, cluster: &LocalCluster, source: &str, target: &str) {
+    replace_disks(workspace, cluster, source, target).await;
     for node_id in cluster.get_node_ids() {
         cluster.restart_node(node_id).await.unwrap();
     }
@@ -638,6 +643,10 @@ async fn lost_rotation_delivers_no_destruction_without_its_cancellation() {
     let output = workspace.build_command("cluster sync --cluster lost.json").output().unwrap();
     let message = String::from_utf8(output.stderr).unwrap();
     assert!(message.contains(&reason) && !message.contains("ERASED"), "{message}");
+    assert!(
+        message.contains("retired operator, and then repeat `keymend key enable`"),
+        "{message}"
+    );
     workspace.run_command(&format!("key destroy {other_id} {NEW_APPROVAL} --cluster lost.json"));
     workspace.run_command(&format!("sign {key_id} --message 00"));
 }
@@ -651,8 +660,14 @@ async fn new_operators_repeat_and_cancel_a_lost_destruction_that_precedes_their_
     let command = format!("layout set-rate 9 {NEW_APPROVAL} --cluster lost.json");
     workspace.expect_error(1, &command, &key_id);
     assert_ne!(fetch_key_status(&cluster, &key_id).await, KeyStatus::Destroyed);
-    workspace.run_command(&format!("key destroy {key_id} {NEW_APPROVAL} --cluster lost.json"));
-    workspace.run_command(&format!("key enable {key_id} {NEW_APPROVAL} --cluster lost.json"));
+    // T7: the stopped holder delays the erasure.
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    for name in ["destroy", "enable"] {
+        workspace
+            .run_with_code(4, &format!("key {name} {key_id} {NEW_APPROVAL} --cluster lost.json"));
+    }
+    cluster.restart_node(NodeId(5)).await.unwrap();
+    workspace.run_command("cluster status --wait 5m");
     assert_eq!(read_client_status(&workspace, "vendor"), "revoked");
     workspace.run_command(&format!("sign {key_id} --message 00"));
 }
@@ -669,10 +684,79 @@ async fn lost_rotation_that_omits_a_cancellation_names_the_key() {
     workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
     workspace.run_command(&format!("{SYNC} --cluster destroyed.json"));
     workspace.expect_error(1, "cluster sync --cluster lost.json", &key_id);
+    let discard = "cluster sync --discard-withheld --cluster lost.json";
+    workspace.expect_error(1, discard, "nothing was discarded");
     assert_eq!(fetch_key_status(&cluster, &key_id).await, KeyStatus::Enabled);
     workspace.run_command(&format!("key destroy {key_id} {NEW_APPROVAL} --cluster lost.json"));
     workspace.run_command(&format!("key enable {key_id} {NEW_APPROVAL} --cluster lost.json"));
     workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+/// Calls [`replace_disks`], and starts all nodes but node 5. Waits until `key_id` signs.
+async fn copy_disks_without_node_5(
+    workspace: &Workspace,
+    cluster: &LocalCluster,
+    [source, target]: [&str; 2],
+    key_id: &str,
+) {
+    replace_disks(workspace, cluster, source, target).await;
+    for node_id in 1..=4 {
+        cluster.restart_node(NodeId(node_id)).await.unwrap();
+    }
+    let deadline = Instant::now() + Duration::from_secs(300);
+    let command = format!("sign {key_id} --message 00 {OUTDATED}");
+    while !workspace.build_command(&command).output().unwrap().status.success() {
+        assert!(Instant::now() < deadline, "key_id {key_id} does not sign after the restart");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+/// The restored disks have the destruction of the first key, and node 5 stays stopped. The restore
+/// loses the destruction of the second key, a rotation and the cancellation of the first.
+async fn lose_cancellation_of_restored_destruction(
+    workspace: &Workspace,
+) -> (LocalCluster, String, String) {
+    let cluster = workspace.start_cluster(5).await;
+    let [key_id, other_id, probe_id] =
+        [(); 3].map(|()| workspace.run_command("key create --scheme ed25519"));
+    workspace.run_command(&format!(
+        "key schedule-destruction {key_id} {other_id} --waiting-period 1ms {APPROVAL}"
+    ));
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.run_with_code(4, &format!("key destroy {key_id} {APPROVAL}"));
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    copy_disks_without_node_5(workspace, &cluster, ["node", "backup"], &probe_id).await;
+    for command in [
+        format!("key destroy {other_id} {APPROVAL}"),
+        format!("{} {APPROVAL} {NEW_APPROVAL}", build_rotation(workspace)),
+        format!("key enable {key_id} {NEW_APPROVAL}"),
+    ] {
+        workspace.run_with_code(4, &command);
+    }
+    workspace.write_file("lost.json", workspace.read_file("cluster.json"));
+    workspace.write_file("cluster.json", workspace.read_file("outdated.json"));
+    copy_disks_without_node_5(workspace, &cluster, ["backup", "node"], &probe_id).await;
+    (cluster, key_id, other_id)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn undelivered_cancellation_of_a_restored_destruction_is_reported() {
+    for has_retired_key in [false, true] {
+        let workspace = Workspace::new();
+        let (cluster, key_id, other_id) =
+            lose_cancellation_of_restored_destruction(&workspace).await;
+        let warning = format!("key_id {key_id} is NOT IN FORCE, so it can be ERASED");
+        for command in ["cluster sync".into(), format!("layout set-rate 9 {NEW_APPROVAL}")] {
+            workspace.expect_error(1, &format!("{command} --cluster lost.json"), &warning);
+        }
+        let (code, command) = match has_retired_key {
+            true => (1, SYNC.to_owned()),
+            false => (4, format!("key destroy {other_id} {NEW_APPROVAL}")),
+        };
+        let (_, message) = workspace.run_with_code(code, &format!("{command} --cluster lost.json"));
+        assert_eq!(fetch_key_status(&cluster, &key_id).await, KeyStatus::Enabled, "{message}");
+        assert!(!message.contains(&warning), "{message}");
+    }
 }
 
 /// Two other nodes are stopped after the restore, so the lost replacement puts the key at risk.
@@ -723,6 +807,19 @@ async fn forced_destruction_is_taken_only_from_the_files_of_the_nodes() {
 
 mod known_issues {
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a restored destruction stays in force")]
+    async fn lost_cancellation_of_a_restored_destruction_holds_behind_a_withheld_destruction() {
+        let workspace = Workspace::new();
+        let (cluster, key_id, _) = lose_cancellation_of_restored_destruction(&workspace).await;
+        workspace.run_with_code(1, "cluster sync --cluster lost.json");
+        assert_eq!(
+            fetch_key_status(&cluster, &key_id).await,
+            KeyStatus::Enabled,
+            "known issue: a restored destruction stays in force"
+        );
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: a withheld destruction holds back a lost revocation")]
