@@ -12,3 +12,5 @@ A cancellation is exempt from both. The repetition does not get `nonce_taken`, b
 **Cost.** A new call with its own nonce reads one row, and looks up the hash if there is one.
 
 **Open.** The file has only hashes. If the node lacks the row's transaction, a new call with its own nonce can be the repetition that `nonce_blocked` asks for, so it is sent: `test_own_nonce_takes_no_reserved_nonce_after_a_restart` is expected to fail.
+
+A model tester found a regression of the second fix. After `outcome_unknown`, a fee increase that gets HTTP 429, and a restart, the row has the first attempt's hash, while the repeated object has only the last one's. The call and all new payments get `nonce_blocked` until the caller repeats the first error's object. Neither the row nor the object shows that both hashes belong to one call, and ignoring the row lets a late send replace an acknowledged payment. `test_first_attempt_does_not_block_its_fee_increase_after_a_restart` is expected to fail.

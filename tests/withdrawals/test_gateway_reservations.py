@@ -136,6 +136,26 @@ def test_own_nonce_takes_no_reserved_nonce_after_a_restart(service):
         raise KnownIssueError("the late send has replaced the acknowledged payment")
 
 
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_first_attempt_does_not_block_its_fee_increase_after_a_restart(service):
+    withdrawal = service.build_withdrawal()
+    service.node.faults[SEND] = lambda _: 504
+    first = service.expect_error(withdrawal, -32002, "outcome_unknown")
+    service.node.faults[SEND] = lambda _: 429
+    increase = service.send_transaction(first["transaction"] | HIGH_FEES)["error"]["data"]
+    service.restart_gateway(keeps_history=True)
+    answer = service.send_transaction(increase["transaction"])
+    if "error" in answer:
+        data = answer["error"]["data"]
+        assert (data["code"], data["blocked_by"]) == ("nonce_blocked", first["transaction_id"])
+        transaction_hash = service.send_transaction(first["transaction"])["result"]
+        other = service.build_withdrawal()
+        hashes = [transaction_hash, service.send_transaction(other)["result"]]
+        service.assert_paid_once([withdrawal, other], hashes)
+        raise KnownIssueError("the fee increase got nonce_blocked by its own first attempt")
+    service.assert_paid_once([withdrawal], [answer["result"]])
+
+
 def expect_unblocked_account(service):
     """Raise `KnownIssueError` if a payment needs a cancellation first."""
     withdrawal = service.build_withdrawal(1)

@@ -165,7 +165,17 @@ impl Selection {
             let has_arrived = !is_held
                 && (inventory.key_ids.contains(&key_id)
                     || inventory.unresolved_ids.contains(&key_id));
-            if let Some(reason) = hidden.find_reason(descriptor.namespace, has_arrived) {
+            if let Some(mut reason) = hidden.find_reason(descriptor.namespace, has_arrived) {
+                // Lost held keys with restrictions block each other until one hold ends.
+                if inventory.unresolved_ids.contains(&key_id)
+                    && !index.list_for_keys([key_id]).is_empty()
+                    && hidden.find_reason(descriptor.namespace, true).is_none()
+                {
+                    reason += &format!(
+                        "; or, if no lost restricted key has this public key, run `keymend key \
+                         enable {key_id} --allow-unconfirmed` and repeat this command"
+                    );
+                }
                 omissions.push(format!("{}: {reason}", name()));
                 continue;
             }

@@ -239,10 +239,15 @@ async fn key_with_two_shares_returns_beside_a_lost_disabled_key_of_another_origi
 
 /// Returns a workspace whose archive has the key `default/archived`.
 async fn create_archive() -> Workspace {
+    create_archive_with_key("archived").await
+}
+
+/// Returns a workspace whose archive has the key `key_name` in the default namespace.
+async fn create_archive_with_key(key_name: &str) -> Workspace {
     let source = Workspace::new();
     let source_cluster = source.start_cluster(5).await;
     source.run_command(&(source.prepare_recovery_set() + " --waiting-period 1ms"));
-    source.run_command("key create --scheme ed25519 --name archived");
+    source.run_command(&format!("key create --scheme ed25519 --name {key_name}"));
     source.run_command("backup export --archive archive");
     drop(source_cluster);
     source
@@ -299,4 +304,43 @@ async fn propose_held_key_beside_a_lost_disabled_key(is_lost: bool) {
     let proposal = workspace.prepare_restore(source.get_directory());
     workspace.expect_error(4, &proposal, &format!("the restricted key_id {disabled_id}"));
     assert!(!workspace.get_path("plan").exists(), "the archive's only key is in a plan");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: lost held keys of two archives block each other")]
+async fn lost_held_keys_with_policies_of_two_archives_get_a_plan() {
+    let sources = [create_archive_with_key("key-0").await, create_archive_with_key("key-1").await];
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(12).await;
+    let restore_held_key = |index: usize| {
+        let directory = sources[index].get_directory();
+        workspace.run_command(&workspace.prepare_restore(directory));
+        workspace.deal_plan(directory);
+        workspace.run_command("backup restore run --plan plan 1 2 5");
+        let key = workspace.run_json(&format!("key show default/key-{index}"));
+        key["key_id"].as_str().unwrap().to_owned()
+    };
+    let mut key_ids = Vec::new();
+    for index in 0..2 {
+        key_ids.push(lose_new_key(&workspace, &cluster, 5, || restore_held_key(index)).await.0);
+    }
+    let cosigner = workspace.run_command("cosigner keygen cosigner.key");
+    for key_id in &key_ids {
+        workspace
+            .run_command(&format!("policy set --key {key_id} --cosigner {cosigner} {APPROVAL}"));
+    }
+    let has_plan = sources.iter().any(|source| {
+        let proposal = workspace.prepare_restore(source.get_directory());
+        workspace.build_command(&proposal).output().unwrap().status.success()
+    });
+    if !has_plan {
+        let workaround = format!("key enable {} --allow-unconfirmed", key_ids[0]);
+        let proposal = workspace.prepare_restore(sources[0].get_directory());
+        workspace.expect_error(4, &proposal, &workaround);
+        workspace.run_command(&format!("{workaround} {APPROVAL}"));
+        for (index, key_id) in key_ids.iter().enumerate() {
+            assert_eq!(restore_held_key(index), key_id.to_string());
+        }
+    }
+    assert!(has_plan, "known issue: lost held keys of two archives block each other");
 }
