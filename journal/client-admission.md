@@ -20,7 +20,7 @@ The first version, d8eb415b, refused the excess beyond 8,192 calls or half of th
 | The lag of a 10 ms timer alone | The first version, which the table below measures. It would also throttle a failover between distant zones on busy cores, whose calls take 200 ms and are on time |
 | **That lag, while a quarter of the open calls are 200 ms old** | It starts only when the typical call is late. The first half second of an overload is therefore as slow as before |
 
-An open call leaves the window after 300 ms, so a key without a quorum blocks no other. Waiting calls take turns by key, so the hottest keys lose their calls first.
+An open call leaves the window after 300 ms. That [was not enough](bugs/keys-without-quorum-delayed-other-keys.md), so a call for a key with fewer than 3 reachable holders takes no slot. Waiting calls take turns by key, so the hottest keys lose their calls first.
 
 ## Results
 

@@ -216,6 +216,11 @@ async fn wait_for_start(
 impl Client {
     /// Returns the verified result of one call, which first waits for a slot.
     pub(crate) async fn execute_item(&self, item: Item) -> Result<Response> {
+        let key_id = item.operation.get_key_id().copied();
+        // Such a call waits for its holders, not for CPU time, and its slot would delay other keys.
+        if key_id.is_some_and(|key_id| !self.has_reachable_quorum(key_id.get_seed())) {
+            return Box::pin(self.send_item(item)).await;
+        }
         let (started, latency_target) = (Instant::now(), self.latency_target);
         let slot = {
             let mut admission = self.shared.admission.lock();
@@ -231,7 +236,6 @@ impl Client {
                 Ok(CallPermit(self, admission.open_call(started, latency_target)))
             } else {
                 let (reply, receiver) = oneshot::channel();
-                let key_id = item.operation.get_key_id().copied();
                 admission.push_fresh_call(key_id, WaitingCall { latency_target, reply });
                 Err(receiver)
             }

@@ -198,6 +198,17 @@ impl Client {
         })
     }
 
+    /// Returns whether the key of `seed` has 3 holders that are not known to be unreachable.
+    pub(crate) fn has_reachable_quorum(&self, seed: Seed) -> bool {
+        let view = self.shared.cluster.get_view();
+        let is_reachable = |node_id: &NodeId| {
+            let endpoint = view.endpoints.get(node_id);
+            endpoint.is_some_and(|node| node.get_reachability() != Reachability::Unreachable)
+        };
+        let mut layouts = view.state.get_active_layouts();
+        layouts.any(|placement| has_quorum(&placement.select_holders(seed), is_reachable))
+    }
+
     /// Returns a random responsive node outside `tried`.
     pub(crate) fn select_any_route(&self, view: &View, tried: &[NodeId]) -> Option<Route> {
         let endpoint = view.shuffle_endpoints().into_iter().find(|endpoint| {

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use keymend_types::NodeId;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, advance, sleep};
+use tokio::time::{Instant, advance, sleep, sleep_until};
 
 use super::fixture::NODE_COUNT;
-use super::mock::MockCluster;
-use crate::{Client, Result};
+use super::mock::{MockCluster, Reply};
+use crate::{Client, Result, SignArguments};
 
 const CALL_INTERVAL: Duration = Duration::from_micros(500);
 /// The calls of 2 s. The window applies within that time.
@@ -72,9 +72,11 @@ async fn burst_beyond_the_cpu_time_leaves_its_capacity_on_time_and_loses_no_call
 #[tokio::test(start_paused = true)]
 async fn sustained_lack_of_cpu_time_fails_no_call_that_fits_into_its_timeout() {
     let cluster = MockCluster::start().await;
-    let client = cluster.create_client().with_timeout(Duration::from_secs(6));
+    let client = cluster.create_client().with_timeout(Duration::from_millis(4200));
     cluster.set_delay(Some(Duration::from_millis(4)));
     let calls = run_calls(&cluster, &client, 2 * CALL_INTERVAL, Duration::ZERO).await;
+    let timely_count = count_timely_calls(&client, &calls);
+    assert!(timely_count >= calls.len() / 10, "{timely_count} calls were on time");
     assert_eq!(calls.iter().filter(|(result, _)| result.is_err()).count(), 0);
 }
 
@@ -115,6 +117,55 @@ async fn lag_fails_no_call_during_an_outage_within_the_timeout() {
         let failure_count = calls.iter().filter(|(result, _)| result.is_err()).count();
         assert_eq!(failure_count, 0, "a pause of {pause_ms} ms");
     }
+}
+
+/// Each 10 ms, 12 calls start for keys without a quorum, and 3 for keys with one.
+/// Returns how many of the latter are late. The 3 faulty holders are stopped if `stops_holders`.
+async fn count_late_calls_beside_unavailable_keys(stops_holders: bool) -> usize {
+    let mut cluster = MockCluster::start().await;
+    let client = cluster.create_client().with_timeout(Duration::from_secs(4));
+    assert_eq!(client.connect_all().await, []);
+    let faulty_nodes = cluster.build_arguments(0, b"").1[..3].to_vec();
+    let (unavailable_keys, available_keys): (Vec<_>, Vec<_>) = (0..=u8::MAX)
+        .map(|seed_byte| cluster.build_arguments(seed_byte, b""))
+        .partition(|(_, holders)| faulty_nodes.iter().all(|node_id| holders.contains(node_id)));
+    for node_id in faulty_nodes.into_iter().filter(|_| stops_holders) {
+        cluster.stop_node(node_id).await;
+    }
+    let key_ids = Vec::from_iter(unavailable_keys.iter().map(|(arguments, _)| arguments.key_id));
+    cluster.set_script(move |_, request, response| {
+        match key_ids.contains(request.item.operation.get_key_id().unwrap()) {
+            true => Reply::Stall,
+            false => Reply::Answer(response),
+        }
+    });
+    let spawn_call = |(arguments, _): &(SignArguments, _)| {
+        let (client, arguments, started) = (client.clone(), arguments.clone(), Instant::now());
+        tokio::spawn(async move { (client.sign(arguments).await.map(drop), started.elapsed()) })
+    };
+    let (pauses, start, mut calls) = (spawn_pauses(20, 1), Instant::now(), Vec::new());
+    let mut unavailable_calls = unavailable_keys.iter().cycle().map(spawn_call);
+    let mut available_calls = available_keys.iter().cycle().map(spawn_call);
+    for index in 0..200 {
+        sleep_until(start + index * Duration::from_millis(10)).await;
+        unavailable_calls.by_ref().take(12).for_each(drop);
+        calls.extend(available_calls.by_ref().take(3));
+    }
+    let calls = futures_util::future::try_join_all(calls).await.unwrap();
+    pauses.abort();
+    calls.len() - count_timely_calls(&client, &calls)
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_with_unreachable_holders_delay_no_other_key_during_a_lag() {
+    assert_eq!(count_late_calls_beside_unavailable_keys(true).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: stalled calls delay other keys")]
+async fn stalled_keys_with_reachable_holders_delay_no_other_key_during_a_lag() {
+    let late_count = count_late_calls_beside_unavailable_keys(false).await;
+    assert_eq!(late_count, 0, "known issue: stalled calls delay other keys");
 }
 
 /// With the second pattern, the runtime's lag is permanent, so the window applies.
