@@ -137,3 +137,20 @@ One run on other machines with IFMA, whose hosts withheld 7% of the cores.
 | After the power loss: new requests for 1.5 s; none failed | For one second, 5,000 attempts per second still take the three-holder protocol |
 
 On node 26, no function has over 3.5% of the samples. The event loop takes 25%, the VOLEs 18%, the signing jobs 15% and the tunnel 14%.
+
+## At c59fdaa8, after all changes, without AVX-512
+
+The first of three runs; [margin-results.md](margin-results.md) has all three, and those of a082da2f between them. The shares of time differ by at most 4 points between the runs.
+The limits of the arithmetic are those of machines with IFMA.
+
+| Phase | Limit | Half done | 90% | Last | Computing | Sending | Disk | Withheld | Waiting |
+|---|---|---|---|---|---|---|---|---|---|
+| Create 60,000 keys | 1.6 s | 12.5 s | 12.5 s | 12.5 s | 40% | 36% | 1% | 6% | 16% |
+| Sign, all nodes up; median, and slowest 1% | 6.5 ms | 16 ms | | 54 ms | 8% | 28% | 6% | 4% | 54% |
+| Sign, a zone is cut off; the other 32 machines | 7.2 ms | 16 ms | | 90 ms | 19% | 31% | 4% | 5% | 41% |
+| The same at 8,000/s | 7.2 ms | 40 ms | | 1,065 ms | 31% | 42% | 1% | 5% | 21% |
+| Rebuild a zone's 100,000 shares | 0.1 s | 1.25 s | 1.40 s | 1.71 s | | | | | |
+| That zone is ready; its 16 machines | 0.6 s | 2.80 s | 3.11 s | 3.15 s | 31% | 34% | 1% | 5% | 29% |
+| The 2 s after a power loss of all nodes | | | | 2.05 s for the backlog | 36% | 45% | 0% | 15% | 5% |
+
+Creations, a returning zone and the backlog no longer mostly wait: the machines compute and send for 65 to 81% of the time. At 8,000/s, the last ones are the hottest key's holders, which have more work.
