@@ -74,6 +74,26 @@ Any reordering delays some call. One that would have ended just within its timeo
 
 Not built: a wait for the whole timeout, or a refusal of calls that cannot start in time at the measured rate. Both keep the timely rate in a lasting overload, but starve calls that succeed in order of arrival.
 
+## A standing backlog is refused
+
+The full scenario showed that a limit without refusals is no clear gain. Three alternating runs without LTO, on an idle 32-core EPYC:
+
+| Commit | On time | Failed | Median of the successes, s | Rebuild, s |
+|---|---|---|---|---|
+| a082da2f | 6,168; 8,974; 9,709 | 2,487; 0; 2,599 | 5.5; 3.7; 4.2 | 6.3; 7.5; 7.1 |
+| fb2acd43 | 48,739; 58,530; 62,264 | **4,169; 5,777; 10,091** | **6.3; 5.8; 5.8** | **11.1; 12.6; 12.1** |
+
+So the limit refuses again, but only what no regression had in common: 8,192 calls wait, the first for over 1 s, while other calls succeed. One burst has no later arrivals, and an outage has no successes.
+Two alternating runs on 22 cores with IFMA, with the same nodes:
+
+| The SDK | On time per second | Failed, of 283,466 | Median of the successes, ms | Rebuild, s | CPU per signature, µs |
+|---|---|---|---|---|---|
+| Refuses nothing | 3,941; 3,139 | 162; 31,973 | 5,579; 6,351 | 4.5; 12.0 | 1,328; 1,511 |
+| Refuses a standing backlog | 7,015; 6,281 | **108,054; 151,632** | 169; 140 | 1.5; 1.2 | **1,735; 2,237** |
+
+Other programs used 67 s of CPU in the second run of the last row. The price is that of the first version: 35 to 45% fewer calls succeed, because short queues batch less.
+The scenario still misses its 9,000 timely signatures/s on those cores. This rule was not run on 32 cores, or against the model tester's scripts; the tests made from those scripts pass.
+
 ## CPU per attempt: the target of 800 µs is missed
 
 The figure includes 7,500 node requests per second for the reads, and 400 creations/s. At the 9 ms of [a creation](missed-cost-targets.md), those alone take 3.6 cores, or 330 µs per attempt.

@@ -5,20 +5,21 @@
 //! signed or sent. `journal/client-admission.md` has the measurements.
 //!
 //! The window applies only once both the runtime's timers and the calls are late. Latency alone is no
-//! evidence, because a slow network or a fault raises it too. The window only reorders calls: it refuses
-//! none, and each starts after a bounded part of its timeout.
+//! evidence, because a slow network or a fault raises it too. Each waiting call starts after a bounded
+//! part of its timeout. Only behind a long and standing backlog is a new one refused.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use keymend_types::KeyId;
-use keymend_types::api::{Item, Response};
+use keymend_types::api::{ErrorCode, Item, RequestError, Response};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::pacing::MAX_WAITING_COUNT;
 use crate::{Client, Error, Result};
 
 /// The smallest window. The runtime's lag is sampled from half as many open calls on.
@@ -47,6 +48,8 @@ const FRESH_WAIT_DIVISOR: u32 = 6;
 const LATE_WINDOW_SHARE: f32 = 0.75;
 /// While the window does not apply, this many more start. All at once would put the runtime behind again.
 const LATE_CALLS_PER_SAMPLE: usize = 32;
+/// A backlog whose first call has waited for this long is an overload, and no longer one burst of calls.
+const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// The time at which an open call leaves the window, and a serial number. A late call probably waits
 /// for a fault or for an overloaded key, and must not block the calls of other keys.
@@ -67,11 +70,13 @@ pub(crate) struct CallAdmission {
     /// The keys of `fresh_calls`, in serving order.
     key_order: VecDeque<Option<KeyId>>,
     late_calls: VecDeque<WaitingCall>,
+    succeeded_at: Option<Instant>,
     /// It ends early with the runtime of the caller that started it.
     monitor: Option<JoinHandle<()>>,
 }
 
 struct WaitingCall {
+    started: Instant,
     latency_target: Duration,
     reply: oneshot::Sender<CallId>,
 }
@@ -99,6 +104,7 @@ impl CallAdmission {
     }
 
     fn record_call_duration(&mut self, now: Instant, duration: Duration) {
+        self.succeeded_at = Some(now);
         let is_replaced = |(minimum, measured_at)| {
             duration <= minimum || now - measured_at >= MIN_DURATION_LIFETIME
         };
@@ -160,7 +166,7 @@ impl CallAdmission {
         }
     }
 
-    fn start_call(&mut self, now: Instant, WaitingCall { latency_target, reply }: WaitingCall) {
+    fn start_call(&mut self, now: Instant, WaitingCall { latency_target, reply, .. }: WaitingCall) {
         if let Err(call_id) = reply.send(self.open_call(now, latency_target)) {
             self.open_calls.remove(&call_id);
         }
@@ -171,6 +177,13 @@ impl CallAdmission {
     fn is_congested(&self, now: Instant, latency_target: Duration) -> bool {
         let old_count = || self.open_calls.range(..(now + latency_target / 3, 0)).count();
         !self.key_order.is_empty() || 4 * old_count() >= self.open_calls.len()
+    }
+
+    /// Returns whether too many calls have waited for too long, and not because of an outage.
+    fn is_backlog_standing(&self, now: Instant) -> bool {
+        self.late_calls.len() >= MAX_WAITING_COUNT
+            && now - self.late_calls[0].started >= MAX_BURST_DURATION
+            && self.succeeded_at.is_some_and(|time| now - time < MAX_BURST_DURATION)
     }
 
     fn needs_monitor(&self) -> bool {
@@ -236,14 +249,14 @@ impl Client {
                 Ok(CallPermit(self, admission.open_call(started, latency_target)))
             } else {
                 let (reply, receiver) = oneshot::channel();
-                admission.push_fresh_call(key_id, WaitingCall { latency_target, reply });
+                admission.push_fresh_call(key_id, WaitingCall { started, latency_target, reply });
                 Err(receiver)
             }
         };
         let (_permit, client) = match slot {
             Ok(permit) => (permit, self),
             Err(receiver) => {
-                let permit = CallPermit(self, self.wait_for_slot(receiver, started).await);
+                let permit = CallPermit(self, self.wait_for_slot(receiver, started).await?);
                 // Calls are combined only if their timeouts are equal.
                 let step = self.timeout / 64;
                 let waited = step * started.elapsed().div_duration_f32(step).ceil() as u32;
@@ -263,21 +276,29 @@ impl Client {
     }
 
     /// Waits as a fresh call, then as a late one, and finally exceeds the window.
-    async fn wait_for_slot(&self, receiver: oneshot::Receiver<CallId>, started: Instant) -> CallId {
+    async fn wait_for_slot(
+        &self,
+        receiver: oneshot::Receiver<CallId>,
+        started: Instant,
+    ) -> Result<CallId> {
         let (latency_target, max_wait) = (self.latency_target, self.timeout / MAX_WAIT_DIVISOR);
         let fresh_wait = max_wait.min(latency_target / FRESH_WAIT_DIVISOR);
         if let Some(call_id) = wait_for_start(receiver, started + fresh_wait).await {
-            return call_id;
+            return Ok(call_id);
         }
         let (reply, receiver) = oneshot::channel();
         {
             let mut admission = self.shared.admission.lock();
-            admission.late_calls.push_back(WaitingCall { latency_target, reply });
+            if admission.is_backlog_standing(Instant::now()) {
+                let message = "the client has too little CPU time for its open calls";
+                return Err(Error::Refused(RequestError::new(ErrorCode::Overloaded, message)));
+            }
+            admission.late_calls.push_back(WaitingCall { started, latency_target, reply });
             admission.start_waiting_calls(Instant::now());
         }
         let call_id = wait_for_start(receiver, started + max_wait).await;
-        call_id.unwrap_or_else(|| {
+        Ok(call_id.unwrap_or_else(|| {
             self.shared.admission.lock().open_call(Instant::now(), latency_target)
-        })
+        }))
     }
 }

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use keymend_types::NodeId;
+use keymend_types::api::ErrorCode;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, advance, sleep, sleep_until};
 
 use super::fixture::NODE_COUNT;
 use super::mock::{MockCluster, Reply};
-use crate::{Client, Result, SignArguments};
+use crate::pacing::MAX_WAITING_COUNT;
+use crate::{Client, Error, Result, SignArguments};
 
 const CALL_INTERVAL: Duration = Duration::from_micros(500);
 /// The calls of 2 s. The window applies within that time.
@@ -16,21 +18,32 @@ const ONSET_COUNT: usize = 4000;
 /// One in this many calls is for another key than the hot one.
 const COLD_CALL_INTERVAL: usize = 20;
 
-/// Starts `2 * ONSET_COUNT` calls in an open loop. Each attempt blocks the runtime for `attempt_cost`,
-/// and other work blocks it for `pause` after each millisecond.
-/// Returns the result of each call, and its latency from the scheduled start.
+/// Runs `2 * ONSET_COUNT` calls with [`run_call_count`].
 async fn run_calls(
     cluster: &MockCluster,
     client: &Client,
     attempt_cost: Duration,
     pause: Duration,
 ) -> Vec<(Result<()>, Duration)> {
+    run_call_count(cluster, client, 2 * ONSET_COUNT, attempt_cost, pause).await
+}
+
+/// Starts `call_count` calls in an open loop. Each attempt blocks the runtime for `attempt_cost`,
+/// and other work blocks it for `pause` after each millisecond.
+/// Returns the result of each call, and its latency from the scheduled start.
+async fn run_call_count(
+    cluster: &MockCluster,
+    client: &Client,
+    call_count: usize,
+    attempt_cost: Duration,
+    pause: Duration,
+) -> Vec<(Result<()>, Duration)> {
     assert_eq!(client.connect_all().await, []);
     let [hot, cold] = [1, 2].map(|seed_byte| cluster.build_arguments(seed_byte, b"").0);
     let (start, mut calls, mut charged_count) = (Instant::now(), Vec::new(), 0);
-    while calls.len() < 2 * ONSET_COUNT {
+    while calls.len() < call_count {
         let due_count = start.elapsed().div_duration_f64(CALL_INTERVAL) as usize;
-        for index in calls.len()..due_count.min(2 * ONSET_COUNT) {
+        for index in calls.len()..due_count.min(call_count) {
             let arguments = if index % COLD_CALL_INTERVAL == 0 { &cold } else { &hot }.clone();
             let (client, scheduled_at) = (client.clone(), start + CALL_INTERVAL * index as u32);
             calls.push(tokio::spawn(async move {
@@ -215,5 +228,21 @@ async fn neither_a_slow_network_nor_a_lag_alone_limits_the_calls() {
         let calls =
             run_calls(&cluster, &client, Duration::ZERO, Duration::from_millis(pause_ms)).await;
         assert_eq!(count_timely_calls(&client, &calls), calls.len(), "{round_trip_ms} ms");
+    }
+}
+
+/// The runtime has time for half of the calls.
+#[tokio::test(start_paused = true)]
+async fn standing_backlog_refuses_further_calls_at_once() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client().with_timeout(Duration::from_secs(60));
+    cluster.set_delay(Some(Duration::from_millis(4)));
+    let calls = run_call_count(&cluster, &client, 24_000, 2 * CALL_INTERVAL, Duration::ZERO).await;
+    let first_index = calls.iter().position(|(result, _)| result.is_err());
+    assert!(first_index >= Some(MAX_WAITING_COUNT), "the first failure is call {first_index:?}");
+    for (result, latency) in &calls {
+        let Err(error) = result else { continue };
+        assert!(matches!(error, Error::Refused(error) if error.code == ErrorCode::Overloaded));
+        assert!(*latency < 2 * client.latency_target, "a refusal took {latency:?}");
     }
 }
