@@ -71,6 +71,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [What a cluster file may deliver after a restore](lost-changes.md)
 - [The manual has the steps, and the reference has the rules](manual.md)
 - [Many clients](many-clients.md)
+- [The margin beside a failed zone: results of 0.2.0-alpha.5](margin-results.md)
 - [Routing and hedging by measured response times](measured-response-times.md)
 - [Two general rules for ties and omitted changes](merge-rules.md)
 - [The missed targets of cost and latency](missed-cost-targets.md)

@@ -43,6 +43,8 @@ Nodes that share saturated cores already batch, so one machine understates what 
 The SDK's window needed 2.5 s to open. Then one stall of a second made all 24 batches slow, each took one off the window, and reopening it cost another 3 s.
 The window's present rule and the interval of 0.5 ms follow from that run.
 
+[margin-results.md](margin-results.md) has the final runs, including slower ones.
+
 ## Not kept
 
 | Option | Why not |

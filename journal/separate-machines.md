@@ -88,3 +88,5 @@ Answer to 6: the slow rebuild, yes; the late requests, no. Three runs at 71357b7
 8. Do the changes that follow from that table meet the targets there, against a082da2f on the same machines?
 
 One machine cannot answer them: 48 nodes with three-holder ECDSA exceed its 32 cores at half of that rate, and loopback lacks the cost of packets. The smallest cluster is again the brief's.
+
+[time-breakdown.md](time-breakdown.md) answers 7, and [margin-results.md](margin-results.md) answers 8.
