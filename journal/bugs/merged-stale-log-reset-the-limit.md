@@ -9,8 +9,14 @@ A start, and `downgrade-1.sql`, refuse a ledger whose generation is lower than t
 
 **Rejected.** A file beside the ledger would be as stale as the log, or be left behind by a copy.
 
-**Limit.** A log has that page if its process was killed between a checkpoint's commit and the next one, or if a reader kept the log from restarting. A log of format 1 turns the ledger back into that format. The merge of these is not detected.
+**A kill during a checkpoint.** That log has the table's page. So checkpoints now write two tables in turn, and the next start writes the one that the log lacks.
 
-**Cost.** One more page for each checkpoint of 1,000 pages.
+**A log of format 1** turns the ledger back into that format, which has no generation. A start now runs `integrity_check` on format 1. That alone found nothing in 5 of 5 trials with 0 to 1,000 rows:
+an ordinary log has every page that the conversion changes, so the merge yields an intact older ledger. The conversion therefore drops three indexes first, so that its new tables reuse their pages. The merge of a log that lacks one of those pages is then damaged.
 
-**Test.** `stale_log_that_sqlite3_has_merged_resets_no_limit`.
+**Open.** A log of format 1 can have all of them, if the ledger is small and the log has an approval. Its merge equals the ledger that 0.2.0-alpha.4 had at that time, which must open, so no check of the file can refuse it:
+`merged_log_of_format_1_with_every_page_resets_no_limit` is expected to fail. A log also has both tables if a reader has kept it from restarting.
+
+**Cost.** One more page for each checkpoint of 1,000 pages. The conversion reads the whole ledger, and rebuilds three indexes.
+
+**Test.** `stale_log_that_sqlite3_has_merged_resets_no_limit`, `merged_log_of_a_kill_during_a_checkpoint_resets_no_limit` and `merged_log_of_format_1_resets_no_limit`.

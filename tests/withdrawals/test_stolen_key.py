@@ -213,6 +213,26 @@ def test_psbt_whose_keys_sign_separately_has_one_amount_and_one_rejection(custod
                 cosigner.client.sign_psbt(key.key_id, rejected)
 
 
+def test_psbts_with_the_same_inputs_count_as_the_largest(custodian):
+    key = custodian.ecdsa_key
+    rule = format_rule("bitcoin", **BITCOIN, max_amount_per_day="1.5")
+    with custodian.start_cosigner(rule) as cosigner:
+
+        def sign_payment(psbt, value):
+            psbt.outputs[0].value, psbt.outputs[1].value = value, COIN - value - 1000
+            cosigner.client.sign_psbt(key.key_id, psbt.serialize())
+
+        inputs = [Coin(key, f"m/0/{index}", COIN // 2) for index in range(2)]
+        outputs = [TransactionOutput(0, chains.BITCOIN_RECIPIENT), Coin(key, "m/1/0", 0)]
+        replaced, other = (build_psbt(inputs, outputs) for _ in range(2))
+        for tenths in (8, 9, 7):
+            replaced.inputs.reverse()
+            sign_payment(replaced, tenths * COIN // 10)
+        with expect_denial("the amount 0.7 and the 0.9 of the last 24 hours"):
+            sign_payment(other, 7 * COIN // 10)
+        sign_payment(other, 6 * COIN // 10)
+
+
 def test_second_key_does_not_evade_the_rules_of_the_first(custodian):
     cold_key, hot_key = custodian.ecdsa_key, custodian.taproot_key
     with custodian.start_cosigner(

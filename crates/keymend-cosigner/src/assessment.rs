@@ -21,7 +21,7 @@ use crate::rules::{PaymentRule, Permission, Rule, Rules, Scope, format_recipient
 pub(crate) struct Assessment {
     /// The key of the transaction's votes and rejections. See [`compute_identity`].
     pub(crate) identity: [u8; 32],
-    /// The key of its amounts: `identity`, or an Ethereum nonce, which the chain executes only once.
+    /// The key of its amounts: `identity`, or an Ethereum nonce or a Bitcoin input, which a chain spends only once.
     pub(crate) spending_key: [u8; 32],
     /// By rule index: the amount. Each of these rules is also charged the whole fee.
     pub(crate) amounts: BTreeMap<usize, U256>,
@@ -52,12 +52,20 @@ impl Rules {
         let mut key_ids: HashSet<_> = plan.arguments.iter().map(|item| item.key_id).collect();
         let signers = keys.iter().filter(|key| key_ids.remove(&key.account.key_id)).collect();
         let assessor = Assessor { rules: self, keys, signers };
+        assessor.check_mistyped_ids()?;
         let identity = compute_identity(keys, plan)?;
         let spending_key = match &plan.transaction {
             DecodedTransaction::Ethereum { from, transaction } => hash_value(
                 "keymend/1/ethereum-nonce",
                 &(from.0.0, transaction.chain_id(), transaction.nonce()),
             ),
+            // Each signature covers all inputs, so of two transactions that share one, at most one is valid.
+            DecodedTransaction::Psbt(transaction) => {
+                let inputs = transaction.psbt.unsigned_tx.input.iter();
+                inputs.map(|input| input.previous_output).min().map_or(identity, |outpoint| {
+                    hash_value("keymend/1/bitcoin-input", &bitcoin::consensus::serialize(&outpoint))
+                })
+            }
             _ => identity,
         };
         let mut assessment = Assessment {
@@ -151,6 +159,22 @@ impl Assessment {
 }
 
 impl<'a> Assessor<'a> {
+    /// Fails if a rule was meant to list a signer, which would otherwise get a later rule.
+    fn check_mistyped_ids(&self) -> Result<()> {
+        for rule in &self.rules.rules {
+            let Scope::Keys(key_ids) = &rule.scope else { continue };
+            for key_id in self.signers.iter().map(|key| &key.account.key_id) {
+                if let Some(listed_id) = key_ids.find_mistyped_id(key_id) {
+                    return Err(format!(
+                        "rule {:?} lists {listed_id} in keys, which is a mistyped key_id {key_id}",
+                        rule.name
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn assess_payment(&self, payment: Payment, assessment: &mut Assessment) -> Result<()> {
         let Payment { chain, movements, fee, description } = payment;
         let format_fee = |fee| format_amount(fee, chain.get_decimals());

@@ -3,7 +3,7 @@
 //! Each checkpoint copies `is_complete = 0`, and the next commit sets it to 1 in the log. So a reader
 //! sees 1 with the log, and 0 without it. Only a close, also that of `sqlite3`, copies the 1.
 //! Each checkpoint and each group that writes raises `generation`, so a log with a lower one is stale.
-//! The table `checkpoint` keeps the generation of the last checkpoint even if such a log is merged.
+//! Checkpoints copy it to two tables in turn. A log has at most one of them, so its merge leaves the other.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,8 @@ use super::open_connection;
 
 /// The default of SQLite's own checkpoints.
 const MAX_LOG_PAGE_COUNT: i64 = 1000;
+/// Both are optional in format 2. Each has its own page, which no commit between two checkpoints writes.
+const CHECKPOINT_TABLES: [&str; 2] = ["checkpoint", "second_checkpoint"];
 
 /// Returns the path of the log of `path` if it is missing or empty. Opening `path` creates it.
 pub(super) fn find_missing_log(path: &Path) -> Result<Option<PathBuf>> {
@@ -58,27 +60,45 @@ pub(super) fn check_log_generation(path: &Path) -> Result<()> {
 
 /// Fails if a program such as `sqlite3` has replayed an older log over the main file.
 pub(super) fn check_merged_generation(connection: &Connection) -> Result<()> {
-    if !connection.table_exists(None, "checkpoint")? {
-        return Ok(());
+    for table in CHECKPOINT_TABLES {
+        if !connection.table_exists(None, table)? {
+            continue;
+        }
+        let query = format!("SELECT state.generation, {table}.generation FROM state, {table}");
+        let (generation, checkpoint_generation) =
+            connection.query_row(&query, [], |row| <(i64, i64)>::try_from(row))?;
+        ensure!(
+            generation >= checkpoint_generation,
+            "it had generation {checkpoint_generation}, and a -wal file of the older generation \
+             {generation} has been merged into it, which has overwritten later amounts and \
+             rejections; copy the ledger again"
+        );
     }
-    let query = "SELECT state.generation, checkpoint.generation FROM state, checkpoint";
-    let (generation, checkpoint_generation) =
-        connection.query_row(query, [], |row| <(i64, i64)>::try_from(row))?;
+    Ok(())
+}
+
+/// Fails unless the pages of a ledger of format 1, which has no generation, fit together.
+///
+/// The merge of an older log turns an upgraded ledger back into that format, but only in its own pages.
+pub(super) fn check_integrity(connection: &Connection) -> Result<()> {
+    let result = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0));
+    let problem: String = result.unwrap_or_else(|error| error.to_string());
     ensure!(
-        generation >= checkpoint_generation,
-        "it had generation {checkpoint_generation}, and a -wal file of the older generation \
-         {generation} has been merged into it, which has overwritten later amounts and rejections; \
-         copy the ledger again"
+        problem == "ok",
+        "it is damaged ({problem:?}), for example because an older -wal file has been merged into \
+         it, which overwrites later amounts and rejections; copy the ledger again"
     );
     Ok(())
 }
 
-/// Adds the table `checkpoint`, which is optional in format 2, if it is missing.
-///
-/// It has its own page, which no commit between two checkpoints writes.
-pub(super) fn create_checkpoint_table(connection: &Connection) -> Result<()> {
-    Ok(connection
-        .execute_batch("CREATE TABLE IF NOT EXISTS checkpoint AS SELECT generation FROM state")?)
+/// Adds those of [`CHECKPOINT_TABLES`] that are missing.
+pub(super) fn create_checkpoint_tables(connection: &Connection) -> Result<()> {
+    for table in CHECKPOINT_TABLES {
+        connection.execute_batch(&format!(
+            "CREATE TABLE IF NOT EXISTS {table} AS SELECT generation FROM state"
+        ))?;
+    }
+    Ok(())
 }
 
 pub(super) fn is_log_full(connection: &Connection) -> Result<bool> {
@@ -114,7 +134,10 @@ fn run_full_checkpoint(connection: &Connection) -> Result<()> {
 pub(super) fn prepare_checkpoint(connection: &Connection) -> Result<()> {
     Ok(connection.execute_batch(
         "UPDATE state SET is_complete = 0, generation = generation + 1;
-         UPDATE checkpoint SET generation = (SELECT generation FROM state);",
+         UPDATE checkpoint SET generation = (SELECT generation FROM state)
+         WHERE generation <= (SELECT generation FROM second_checkpoint);
+         UPDATE second_checkpoint SET generation = (SELECT generation FROM state)
+         WHERE (SELECT checkpoint.generation < state.generation FROM checkpoint, state);",
     )?)
 }
 

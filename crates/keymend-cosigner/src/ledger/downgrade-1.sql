@@ -3,8 +3,11 @@ BEGIN EXCLUSIVE;
 
 -- This fails if the ledger lacks its write-ahead log, or has been merged with an older one.
 CREATE TABLE IF NOT EXISTS checkpoint AS SELECT generation FROM state;
+CREATE TABLE IF NOT EXISTS second_checkpoint AS SELECT generation FROM state;
 CREATE TEMP TABLE precondition (is_complete CHECK (is_complete));
-INSERT INTO precondition SELECT is_complete AND state.generation >= checkpoint.generation FROM state, checkpoint;
+INSERT INTO precondition
+SELECT is_complete AND state.generation >= max(checkpoint.generation, second_checkpoint.generation)
+FROM state, checkpoint, second_checkpoint;
 
 ALTER TABLE spending RENAME TO new_spending;
 CREATE TABLE spending (
@@ -26,6 +29,7 @@ DROP TABLE new_spending;
 DROP TABLE rule_versions;
 DROP TABLE state;
 DROP TABLE checkpoint;
+DROP TABLE second_checkpoint;
 
 ALTER TABLE transactions DROP COLUMN charges;
 ALTER TABLE transactions DROP COLUMN uptime_ms;

@@ -96,8 +96,9 @@ impl Ledger {
                 (1..=FORMAT).contains(&format),
                 "it has format {format}; this release reads formats 1 to {FORMAT}"
             );
-            if format > 1 {
-                checkpoint::check_merged_generation(&connection)?;
+            match format {
+                1 => checkpoint::check_integrity(&connection)?,
+                _ => checkpoint::check_merged_generation(&connection)?,
             }
             if let Some(log_path) = missing_log.filter(|_| format > 1) {
                 checkpoint::check_completeness(&connection, &log_path)?;
@@ -112,7 +113,7 @@ impl Ledger {
                 connection.execute_batch(include_str!("upgrade-2.sql"))?;
                 queue::add_legacy_identities(&connection)?;
             }
-            checkpoint::create_checkpoint_table(&connection)?;
+            checkpoint::create_checkpoint_tables(&connection)?;
             let versions = RuleVersions::register(&connection, &rules, format == 1)?;
             // A recovered commit may exist only in the page cache. The checkpoint syncs it, before a
             // retry is answered from it.
@@ -221,22 +222,26 @@ impl Ledger {
     fn read_record(&self, assessment: &Assessment, now_ms: u64) -> Result<Record> {
         let (start_ms, digest) = (now_ms.saturating_sub(DAY_MS), assessment.summary.digest);
         let read_row = |key: [u8; 32]| {
-            let query = "SELECT charges, unhex(summary ->> 'digest'), signed_at_ms > ?2 FROM transactions WHERE digest = ?1";
+            let query = "SELECT charges, unhex(summary ->> 'digest'), signed_at_ms > ?2,
+                         summary ->> 'chain' IS 'bitcoin' AND summary ->> 'description' IS ?3
+                         FROM transactions WHERE digest = ?1";
             (self.connection.prepare_cached(query)?)
-                .query_row(params![key, start_ms as i64], |row| {
-                    <(Option<String>, [u8; 32], bool)>::try_from(row)
+                .query_row(params![key, start_ms as i64, assessment.summary.description], |row| {
+                    <(Option<String>, [u8; 32], bool, bool)>::try_from(row)
                 })
                 .optional()
         };
         // A row of format 1, or one that another transaction has replaced, has the summary's digest.
-        let own_row = read_row(digest)?.filter(|(_, _, is_recent)| *is_recent);
+        let own_row = read_row(digest)?.filter(|(_, _, is_recent, _)| *is_recent);
         let mut record = Record { was_signed: own_row.is_some(), ..Record::default() };
         match (read_row(assessment.spending_key)?, own_row) {
-            (Some((Some(text), row_digest, is_recent)), _) => {
+            (Some((Some(text), row_digest, is_recent, has_same_txid)), _) => {
                 record.charges = serde_json::from_str(&text)?;
                 record.charges.retain(|charge| charge.time_ms > start_ms);
-                record.is_replacement =
-                    row_digest != digest && assessment.spending_key != assessment.identity;
+                // The signers of one Bitcoin or Solana transaction have different digests.
+                record.is_replacement = row_digest != digest
+                    && assessment.spending_key != assessment.identity
+                    && !has_same_txid;
                 record.was_signed |= is_recent && !record.is_replacement;
                 record.other_digest = Some(row_digest).filter(|other| *other != digest);
             }

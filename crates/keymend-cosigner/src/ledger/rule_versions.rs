@@ -123,7 +123,7 @@ fn list_versions(rules: &Rules) -> Vec<Version<'_>> {
     let versions = payment_rules.map(|(index, rule, payment)| {
         let (namespace, key_ids) = match &rule.scope {
             Scope::Namespace(namespace) => (Some(namespace.to_string()), BTreeSet::new()),
-            Scope::Keys(key_ids) => (None, key_ids.iter().map(ToString::to_string).collect()),
+            Scope::Keys(key_ids) => (None, key_ids.ids.iter().map(ToString::to_string).collect()),
         };
         let recipients = payment.recipients.list_recipients();
         let recipients = recipients.map(|listed| listed.map(const_hex::encode).collect());

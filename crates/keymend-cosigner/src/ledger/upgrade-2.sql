@@ -1,6 +1,11 @@
 -- Converts format 1 to format 2. A new ledger takes the same steps.
 -- `uptime_ms` is the total running time of the ledger's co-signers, which no clock can step.
 
+-- The new tables reuse these pages. So the merge of a log of format 1 that lacks one fails `integrity_check`.
+DROP INDEX transactions_by_time;
+DROP INDEX open_approvals;
+DROP INDEX approvals_by_time;
+
 -- `is_complete` is 0 in the main file while the write-ahead log can have later commits.
 -- `generation` increases with each commit. It starts at the time in microseconds, to exceed that before a rollback.
 CREATE TABLE state (is_complete INTEGER NOT NULL, generation INTEGER NOT NULL) STRICT;
@@ -43,7 +48,8 @@ UPDATE approvals SET was_signed = 1, expires_at_ms = max(expires_at_ms, coalesce
     (SELECT signed_at_ms + 86400000 FROM transactions WHERE digest = unhex(approvals.summary ->> 'digest')), 0
 )) WHERE is_signed;
 CREATE INDEX approvals_by_identity ON approvals (identity);
-DROP INDEX approvals_by_time;
+CREATE INDEX transactions_by_time ON transactions (signed_at_ms);
+CREATE INDEX open_approvals ON approvals (expires_at_ms) WHERE rejected_by IS NULL AND NOT is_signed;
 CREATE INDEX approvals_by_time ON approvals (expires_at_ms) WHERE rejected_by IS NULL;
 
 PRAGMA user_version = 2;

@@ -15,7 +15,7 @@ use keymend_wallet::ethereum::parse_address;
 use serde::Deserialize;
 use toml::Value;
 
-use super::{ApprovalRule, PaymentRule, Permission, Recipients, Rule, Rules, Scope};
+use super::{ApprovalRule, KeyIds, PaymentRule, Permission, Recipients, Rule, Rules, Scope};
 use crate::amount::parse_amount;
 use crate::asset::{Action, Asset, Chain};
 
@@ -109,7 +109,8 @@ impl RuleBody {
         approver_count: usize,
     ) -> Result<Rule> {
         let scope = match (self.keys.take(), self.namespace) {
-            (Some(key_ids), None) => Scope::Keys(key_ids.into_iter().collect()),
+            (Some(key_ids), None) if key_ids.is_empty() => bail!("keys is empty"),
+            (Some(key_ids), None) => Scope::Keys(KeyIds::new(key_ids.into_iter().collect())),
             (None, Some(namespace)) => Scope::Namespace(namespace),
             _ => bail!("expected either keys or namespace"),
         };

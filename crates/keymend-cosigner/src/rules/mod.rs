@@ -1,13 +1,15 @@
 //! The validated rules.
 
 mod file;
+mod key_ids;
 mod recipients;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{Address, U256};
+use key_ids::KeyIds;
 use keymend_crypto::identity::PublicKey;
-use keymend_types::{KeyId, Namespace};
+use keymend_types::Namespace;
 use keymend_wallet::AccountKey;
 pub(crate) use recipients::{Recipients, format_recipient};
 
@@ -43,14 +45,14 @@ pub(crate) struct Rule {
 /// The keys to which a rule applies, with all their children.
 #[derive(Debug)]
 pub(crate) enum Scope {
-    Keys(HashSet<KeyId>),
+    Keys(KeyIds),
     Namespace(Namespace),
 }
 
 impl Scope {
     pub(crate) fn contains_key(&self, key: &AccountKey) -> bool {
         match self {
-            Self::Keys(key_ids) => key_ids.contains(&key.account.key_id),
+            Self::Keys(key_ids) => key_ids.ids.contains(&key.account.key_id),
             Self::Namespace(namespace) => key.descriptor.namespace == *namespace,
         }
     }

@@ -496,6 +496,85 @@ fn stale_log_that_sqlite3_has_merged_resets_no_limit() {
 }
 
 #[test]
+fn merged_log_of_a_kill_during_a_checkpoint_resets_no_limit() {
+    for restart_count in 0..2 {
+        let mut ledger = TestLedger::create(&format_rules());
+        for _ in 0..restart_count {
+            ledger = ledger.restart(&format_rules(), START_MS);
+        }
+        assert_eq!(ledger.request_transfer(0, 1, START_MS), "ok");
+        let (path, log_path) =
+            (ledger.directory.path().join("ledger"), ledger.directory.path().join("ledger-wal"));
+        // While a reader keeps the log, it has the commit that precedes the close's checkpoint.
+        let reader = rusqlite::Connection::open(&path).unwrap();
+        reader.execute_batch("BEGIN; SELECT * FROM state").unwrap();
+        let TestLedger { ledger, directory } = ledger;
+        ledger.close_file().unwrap();
+        let old_log = fs::read(&log_path).unwrap();
+        drop(reader);
+        let mut ledger = TestLedger::open(directory, &format_rules(), START_MS);
+        assert_eq!(ledger.request_transfer(1, 9, START_MS), "ok");
+        ledger.ledger.close_file().unwrap();
+        fs::write(log_path, old_log).unwrap();
+        execute_statements(&path, "SELECT * FROM state");
+        let error = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
+        assert!(format!("{error:#}").contains("has been merged into it"), "{error:#}");
+    }
+}
+
+/// Returns the result of a start after `sqlite3` has merged a log of format 1 into the upgraded ledger.
+///
+/// The main file has `row_count` transactions before that log, which can have an approval.
+fn open_with_merged_log_of_format_1(row_count: u32, has_approval: bool) -> anyhow::Result<()> {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, log_path) = (directory.path().join("ledger"), directory.path().join("ledger-wal"));
+    Ledger::create_file(&path).unwrap();
+    let connection = rusqlite::Connection::open(&path).unwrap();
+    let insert_rows = |count: u32| {
+        let statements = format!(
+            "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers LIMIT {count})
+             INSERT INTO transactions SELECT randomblob(32), {START_MS}, json_quote(hex(zeroblob(300))) FROM numbers;
+             REPLACE INTO spending VALUES ({START_MS} / 60000, 'ether', 'eip155:1/native/transfer', '1', '1', '1');"
+        );
+        connection.execute_batch(&statements).unwrap();
+    };
+    if row_count > 0 {
+        insert_rows(row_count);
+    }
+    connection.execute_batch("PRAGMA journal_mode = WAL").unwrap();
+    insert_rows(10);
+    if has_approval {
+        let statement = "INSERT INTO approvals VALUES (randomblob(32), 0, 1, x'', NULL, 0, '{}');
+                         DELETE FROM approvals";
+        connection.execute_batch(statement).unwrap();
+    }
+    let old_log = fs::read(&log_path).unwrap();
+    drop(connection);
+    let mut ledger = TestLedger::open(directory, &format_rules(), START_MS);
+    assert_eq!(ledger.request_transfer(0, 9, START_MS), "ok");
+    ledger.ledger.close_file().unwrap();
+    fs::write(&log_path, old_log).unwrap();
+    execute_statements(&path, "SELECT * FROM spending");
+    Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).map(drop)
+}
+
+#[test]
+fn merged_log_of_format_1_resets_no_limit() {
+    for (row_count, has_approval) in [(0, false), (20, false), (1000, false), (1000, true)] {
+        let result = open_with_merged_log_of_format_1(row_count, has_approval);
+        let message = format!("{:#}", result.expect_err(&format!("{row_count} rows")));
+        assert!(message.contains("has been merged into it"), "{row_count}: {message}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the merge yields an intact older ledger")]
+fn merged_log_of_format_1_with_every_page_resets_no_limit() {
+    let result = open_with_merged_log_of_format_1(0, true);
+    assert!(result.is_err(), "known issue: the merge yields an intact older ledger");
+}
+
+#[test]
 fn log_of_format_1_beside_a_newer_file_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let (path, log_path) = (directory.path().join("ledger"), directory.path().join("ledger-wal"));

@@ -23,6 +23,7 @@ fn malformed_rules_name_the_field() {
         ("recipients =", "any_recipient = true\nrecipients =", "expected either recipients"),
         ("recipients =", "recipients_file = \"absent\"\n#", "recipients_file: cannot read"),
         ("namespace =", "#", "expected either keys or namespace"),
+        ("namespace =", "keys = []\n#", "keys is empty"),
         ("native", &format!("erc20:{RECIPIENT}"), "asset: a token needs the field decimals"),
         ("asset =", "decimals = 6\nasset =", "asset: the native asset has 18 decimals"),
         ("asset =", "action = \"approve\"\nasset =", "needs a token"),
@@ -64,4 +65,28 @@ fn files_from_other_editors_give_the_same_rules() {
     assert_eq!(is_allowed(format!("# Exchange\r{RECIPIENT}\r")), Ok(true));
     assert_eq!(is_allowed(format!("# {RECIPIENT}\n")), Ok(false));
     assert!(is_allowed(format!("\n{RECIPIENT},{RECIPIENT}")).unwrap_err().contains("line 2"));
+}
+
+#[test]
+fn mistyped_key_id_does_not_fall_through_to_a_later_rule() {
+    let keys = [describe_key("wallets")];
+    let text = format_rules();
+    let (head, rule) = text.split_at(text.find("[[rule]]").unwrap());
+    let assess_with_listed_ids = |key_ids: &[keymend_types::KeyId]| {
+        let field = format!("keys = {}", json!(key_ids));
+        let strict_rule = rule.replace("ether", "cold").replace("namespace = \"wallets\"", &field);
+        let rules = parse_rules(&format!("{head}{strict_rule}approval.threshold = 2\n{rule}"));
+        rules.assess_plan(get_public_key(CLIENT), &keys, &plan_transfer(0, 1)).map(drop)
+    };
+    let key_id = keys[0].account.key_id;
+    for index in [0, 15, 16, 39] {
+        let mut mistyped_id = key_id;
+        mistyped_id.0[index] ^= 1;
+        let reason = assess_with_listed_ids(&[mistyped_id]).unwrap_err();
+        assert!(reason.contains(&format!("rule \"cold\" lists {mistyped_id}")), "{reason}");
+        assert_eq!(assess_with_listed_ids(&[mistyped_id, key_id]), Ok(()));
+    }
+    // Two keys can have one seed.
+    let other_id = keymend_types::KeyId::new(key_id.get_seed(), [7; 24]);
+    assert_eq!(assess_with_listed_ids(&[other_id]), Ok(()));
 }
