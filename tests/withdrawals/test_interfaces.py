@@ -222,6 +222,19 @@ def assert_invalid_input(custodian, key, option, text, expected):
     assert expected in result.stderr
 
 
+def test_priority_fee_above_the_maximum_is_refused(custodian, keys):
+    text = json.dumps(build_ethereum_transaction(maxFeePerGas=1, maxPriorityFeePerGas=2))
+    expected = "maxPriorityFeePerGas exceeds maxFeePerGas"
+    assert_invalid_input(custodian, keys[0], "--ethereum-transaction", text, expected)
+
+
+@pytest.mark.parametrize("length", [0, 20])
+def test_truncated_psbt_names_its_length(custodian, keys, length):
+    content = build_psbt([Coin(keys[0], "m/0/0", 1)], []).serialize()[:length]
+    text, expected = base64.b64encode(content).decode(), f"it ends early, after {length} bytes"
+    assert_invalid_input(custodian, keys[0], "--psbt", text, expected)
+
+
 @pytest.mark.parametrize("value", ["", "0x", "0X", "0b", "0o", "_", "-", "+", "-0x"])
 def test_typed_integer_without_digits_is_refused(custodian, keys, value):
     for field_type in "uint256", "int256":

@@ -101,6 +101,21 @@ def test_domain_is_hashed_in_its_declared_order(client, key):
     )
 
 
+@pytest.mark.parametrize("value", [2**60, b"\x12"])
+def test_typed_string_takes_no_other_python_value(client, key, value):
+    types = {"Order": [{"name": "items", "type": "Item[]"}]}
+    types["Item"] = [{"name": "amount", "type": "uint256"}, {"name": "note", "type": "string"}]
+
+    def sign_order(note):
+        message = {"items": [{"amount": 2**200, "note": note}]}
+        fields = {"types": types, "primaryType": "Order", "domain": {"name": "Shop"}}
+        client.sign_typed_data(key.key_id, fields | {"message": message})
+
+    sign_order("text")
+    with pytest.raises(InvalidInputError, match=r"message.items\[0\].note"):
+        sign_order(value)
+
+
 def test_web3_marks_a_contract_creation_with_empty_bytes(client, key):
     fields = build_ethereum_transaction(to=b"", data=b"\0")
     signed = client.sign_ethereum_transaction(key.key_id, fields)

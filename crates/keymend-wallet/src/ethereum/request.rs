@@ -87,6 +87,12 @@ impl EthereumRequest {
                 "type 0 and 1 take only gasPrice, and type 2 only maxFeePerGas and maxPriorityFeePerGas",
             );
         }
+        if let (Some(Quantity(max_fee)), Some(Quantity(priority_fee))) =
+            (self.max_fee_per_gas, self.max_priority_fee_per_gas)
+            && priority_fee > max_fee
+        {
+            return reject("maxPriorityFeePerGas exceeds maxFeePerGas, which no chain accepts");
+        }
         let chain_id = require_quantity("chainId", self.chain_id)?;
         let nonce = require_quantity("nonce", self.nonce)?;
         let gas_limit = require_quantity("gas", self.gas)?;

@@ -44,11 +44,16 @@ impl BitcoinTransaction {
         keys: &[AccountKey],
         bytes: &[u8],
     ) -> Result<(Self, Vec<SignArguments>)> {
-        let psbt =
-            Psbt::deserialize(bytes).map_err(|error| match std::error::Error::source(&error) {
-                Some(source) => reject_field(FORMAT, format_args!("{error}: {source}")),
-                None => reject_field(FORMAT, error),
-            })?;
+        let psbt = Psbt::deserialize(bytes).map_err(|error| {
+            match (&error, std::error::Error::source(&error)) {
+                // A read from a slice fails only at its end.
+                (bitcoin::psbt::Error::ConsensusEncoding(consensus::encode::Error::Io(_)), _) => {
+                    reject_field(FORMAT, format_args!("it ends early, after {} bytes", bytes.len()))
+                }
+                (_, Some(source)) => reject_field(FORMAT, format_args!("{error}: {source}")),
+                (_, None) => reject_field(FORMAT, error),
+            }
+        })?;
         let spent_outputs = (psbt.inputs.iter().zip(&psbt.unsigned_tx.input).enumerate())
             .map(|(index, (input, spend))| find_spent_output(index, input, spend))
             .collect::<Result<Vec<_>>>()?;

@@ -12,7 +12,13 @@ from keymend._waiting import Wait, await_call
 from keymend.cluster import ClusterState, Json
 from keymend.errors import KeymendError
 from keymend.keys import Key, Scheme, Signature, SignRequest, Taproot
-from keymend.transactions import SignedTransaction, encode_base64, encode_json, list_texts
+from keymend.transactions import (
+    SignedTransaction,
+    encode_base64,
+    encode_json,
+    encode_typed_data,
+    list_texts,
+)
 
 DEFAULT_TIMEOUT_S = 10.0
 
@@ -107,7 +113,7 @@ class AsyncClient:
         self, account: str, typed_data: Mapping[str, object] | str
     ) -> SignedTransaction:
         """Sign EIP-712 data, which has `types`, `primaryType`, `domain` and `message`."""
-        return await self._sign_content(account, "typed_data", encode_json(typed_data))
+        return await self._sign_content(account, "typed_data", encode_typed_data(typed_data))
 
     async def sign_personal_message(self, account: str, message: bytes) -> SignedTransaction:
         """Sign `message` with the prefix of EIP-191."""
