@@ -1,5 +1,7 @@
 # A call with a nonce ignored the history file
 
+[Contested nonces](contested-nonce-was-blocked-or-acknowledged.md) have replaced the rules for the file, and closed the open orders except a start without it.
+
 **Found by** a model tester. After a restart, two kinds of call took a nonce that the file reserved.
 
 | Call | Effect | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # The gateway sent transactions that no call had requested
 
+[Contested nonces](contested-nonce-was-blocked-or-acknowledged.md) have replaced the rules for the file, and closed the open orders except a start without it.
+
 **Found by** a model tester, as regressions of [6901241b](nonce-of-a-sent-transaction-was-reused.md).
 
 | Trigger | Effect | Test in `test_gateway_history.py` |

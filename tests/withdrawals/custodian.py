@@ -10,11 +10,11 @@ from pathlib import Path
 
 import pytest
 from local_cluster import BINARY, TIMEOUT_S
+from power_loss import drop_unsynced_writes, install_sync_hook
 from processes import NAMESPACE, Cluster, start_program
 
 from keymend import Client, ClientKey, Key, RefusedError
 
-SYNC_HOOK_SOURCE = Path(__file__).parents[2] / "crates/keymend-harness/sync_hook/lib.rs"
 APPROVERS = ["alice", "bob", "carol"]
 
 
@@ -74,7 +74,7 @@ class Custodian:
         with contextlib.ExitStack() as stack:
             cosigner = Cosigner(self, directory, stack, {})
             if can_lose_power:
-                cosigner.install_sync_hook()
+                cosigner.environment = install_sync_hook(directory)
             cosigner.start_process("--create-ledger")
             paths = self.cluster.directory / "cluster.json", self.cluster.directory / "client.key"
             client = Client.from_files(*paths, TIMEOUT_S, cosigner_urls=cosigner.url)
@@ -125,33 +125,10 @@ class Cosigner:
         self.process.kill()
         self.process.wait()
 
-    def install_sync_hook(self):
-        """Record what the process syncs, with the library of keymend-harness."""
-        library, state = (self.directory.with_suffix(suffix) for suffix in (".so", ".synced"))
-        state.mkdir()
-        command = [
-            "rustc",
-            SYNC_HOOK_SOURCE,
-            "--edition=2024",
-            "--crate-type=cdylib",
-            "-o",
-            library,
-        ]
-        subprocess.run(command, check=True)
-        self.environment = {"LD_PRELOAD": str(library), "KEYMEND_DURABLE_STATE": str(state)}
-
     def cut_power(self):
         """Kill the process, and leave only the ledger's synced files with their synced content."""
         self.kill_process()
-        state = self.directory.with_suffix(".synced")
-        (listing,) = state.glob(f"{self.directory.stat().st_ino}-*[0-9]")
-        entries = (line.split() for line in listing.read_text().splitlines())
-        inodes = {name: state / inode for inode, _, name in entries}
-        for path in self.directory.glob("ledger*"):
-            if path.name in inodes and inodes[path.name].exists():
-                shutil.copyfile(inodes[path.name], path)
-            else:
-                path.unlink()
+        drop_unsynced_writes(self.directory, "ledger*")
 
     def run_approver(self, name, *arguments):
         key_path = self.custodian.directory / f"{name}.key"

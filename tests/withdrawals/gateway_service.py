@@ -3,6 +3,7 @@
 import contextlib
 import secrets
 import time
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -77,13 +78,42 @@ class Service:
         self.gateway.start_process()
 
     def kill_during_send(self, fields):
-        """Restart the gateway with its history. Return the function that delivers the send."""
+        """Restart the gateway with its history. Return the signed bytes, which the node lacks."""
         sends = []
-        self.node.faults[SEND] = lambda send: sends.append(send) or self.gateway.process.kill()
+        self.node.handlers[SEND] = lambda call, _: sends.append(call) or self.gateway.process.kill()
         with pytest.raises(requests.ConnectionError):
             self.send_transaction(fields)
+        del self.node.handlers[SEND]
         self.restart_gateway(keeps_history=True)
-        return sends[0]
+        return sends[0]["params"][0]
+
+    def send_with_contested_nonce(self, fields, late_transaction=None):
+        """Return the answer to a call that must wait for a block with any `late_transaction`."""
+        lookup_counts, blocks = Counter(), []
+
+        def mine_at_third_lookup(call, forward_call):
+            lookup_counts[call["params"][0]] += 1
+            if lookup_counts[call["params"][0]] == 3 and not blocks:
+                if late_transaction:
+                    self.chain.provider.make_request("anvil_dropAllTransactions", [])
+                    self.chain.eth.send_raw_transaction(late_transaction)
+                blocks.append(self.chain.provider.make_request("evm_mine", []))
+            return forward_call()
+
+        self.stop_mining()
+        self.node.handlers[LOOKUP] = mine_at_third_lookup
+        answer = self.send_transaction(fields)
+        del self.node.handlers[LOOKUP]
+        assert blocks, f"the call did not wait for a block: {answer}"
+        return answer
+
+    def assert_late_send_replaces_no_payment(self, withdrawal, signed, **fields):
+        """`signed`, which pays `withdrawal`, overtakes another payment, which is made again."""
+        other, transaction_hash = self.build_withdrawal(), Web3.keccak(hexstr=signed).to_0x_hex()
+        data = self.send_with_contested_nonce(other | fields, signed)["error"]["data"]
+        assert (data["code"], data["taken_by"]) == ("nonce_taken", transaction_hash)
+        hashes = [transaction_hash, self.send_transaction(other)["result"]]
+        self.assert_paid_once([withdrawal, other], hashes)
 
     def stop_mining(self):
         self.chain.provider.make_request("evm_setAutomine", [False])

@@ -1,7 +1,9 @@
 """No history file, kill or disconnect makes the gateway send an unrequested transaction."""
 
+import contextlib
 import functools
 import resource
+import sqlite3
 import subprocess
 import threading
 import time
@@ -12,6 +14,13 @@ from chains import ETHER
 from faulty_node import INTERNAL_ERROR, TOKEN, RestartableGateway, lose_request
 from gateway_service import HIGH_FEES, SEND
 from processes import start_anvil
+
+FORMAT_2_SCHEMA = """
+    CREATE TABLE nonces (
+        account BLOB NOT NULL, nonce BLOB NOT NULL, hash BLOB NOT NULL,
+        is_acknowledged INTEGER NOT NULL, PRIMARY KEY (account, nonce)
+    ) WITHOUT ROWID;
+    PRAGMA application_id = 0x6b6d6768; PRAGMA user_version = 2; PRAGMA journal_mode = WAL;"""
 
 
 def assert_next_payment_is_alone(service):
@@ -49,10 +58,6 @@ def test_unanswered_batch_pays_once(service, is_killed):
     assert len(sends) == 2
     if is_killed:
         service.restart_gateway(keeps_history=True)
-    else:
-        data = service.expect_error(withdrawals[0], -32002, "nonce_blocked")
-        cancellation = service.build_withdrawal(0, to=service.sender, **HIGH_FEES)
-        service.withdraw_with_retries(cancellation | {"nonce": data["blocking_nonce"]})
     hashes = [service.send_transaction(fields)["result"] for fields in withdrawals]
     service.assert_paid_once(withdrawals, hashes)
 
@@ -68,27 +73,71 @@ def test_killed_call_is_neither_sent_nor_blocks_its_nonce(service, fields):
     service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
 
 
-@pytest.mark.parametrize("service", [3], indirect=True)
-def test_blocking_payment_is_never_cancelled(service):
+def test_failing_payment_is_never_cancelled(service):
     service.node.faults[SEND] = lambda _: INTERNAL_ERROR
     data = service.expect_error(service.build_withdrawal(), -32002, "outcome_unknown")
     service.node.failing_transactions.add(data["signed"])
     for _ in range(2):
         service.gateway.call_method("eth_signTransaction", service.build_withdrawal())
-        service.expect_error(service.build_withdrawal(), -32002, "nonce_blocked")
         time.sleep(3.2)
     assert service.chain.eth.get_transaction_count(service.sender, "pending") == 0
+    assert_next_payment_is_alone(service)
 
 
-def test_unknown_outcome_reserves_its_nonce_after_a_restart(service):
+@pytest.mark.parametrize("is_delivered", [False, True])
+def test_unknown_outcome_contests_its_nonce_after_a_restart(service, is_delivered):
     service.node.faults[SEND] = lose_request
     withdrawals = [service.build_withdrawal() for _ in range(2)]
     data = service.expect_error(withdrawals[0], -32002, "outcome_unknown")
     service.restart_gateway(keeps_history=True)
-    assert service.expect_error(withdrawals[1], -32002, "nonce_blocked")["blocking_nonce"] == 0
-    assert service.chain.eth.get_transaction_count(service.sender, "pending") == 0
-    hashes = [service.withdraw_with_retries(w) for w in (data["transaction"], withdrawals[1])]
+    if is_delivered:
+        service.assert_late_send_replaces_no_payment(withdrawals[0], data["signed"])
+        assert service.send_transaction(data["transaction"])["result"] == data["transaction_id"]
+        return
+    other_hash = service.send_with_contested_nonce(withdrawals[1])["result"]
+    assert (
+        service.expect_error(data["transaction"], -32000, "nonce_taken")["taken_by"] == other_hash
+    )
+    hashes = [service.send_transaction(withdrawals[0])["result"], other_hash]
     service.assert_paid_once(withdrawals, hashes)
+
+
+def test_payment_is_not_sent_unless_the_history_has_it(service):
+    service.withdraw_with_retries(service.build_withdrawal())
+    path = service.history_directory / "gateway-history.sqlite"
+    withdrawal = service.build_withdrawal()
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        data = service.expect_error(withdrawal, -32002, "unavailable")
+    assert service.chain.eth.get_transaction_count(service.sender, "pending") == 1
+    service.assert_paid_once([withdrawal], [service.withdraw_with_retries(data["transaction"])])
+
+
+def test_history_of_format_2_keeps_its_nonces(service):
+    service.stop_mining()
+    service.node.lag_s = 3600
+    withdrawals = [service.build_withdrawal() for _ in range(2)]
+    first_hash = service.send_transaction(withdrawals[0])["result"]
+    service.node.faults[SEND] = lose_request
+    data = service.expect_error(withdrawals[1], -32002, "outcome_unknown")
+    service.gateway.process.kill()
+    service.gateway.process.wait()
+    for path in service.history_directory.glob("gateway-history.*"):
+        path.unlink()
+    account = service.chain.eth.chain_id.to_bytes(32) + bytes.fromhex(service.sender[2:])
+    rows = [
+        (account, nonce.to_bytes(8), bytes.fromhex(transaction_hash[2:]), nonce == 0)
+        for nonce, transaction_hash in enumerate([first_hash, data["transaction_id"]])
+    ]
+    path = service.history_directory / "gateway-history.sqlite"
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.executescript(FORMAT_2_SCHEMA)
+        connection.executemany("INSERT INTO nonces VALUES (?, ?, ?, ?)", rows)
+    service.gateway.start_process()
+    service.expect_error(service.build_withdrawal(nonce=0, **HIGH_FEES), -32000, "nonce_taken")
+    increase = withdrawals[0] | HIGH_FEES | {"nonce": 0}
+    service.assert_paid_once(withdrawals[:1], [service.send_transaction(increase)["result"]])
+    service.assert_late_send_replaces_no_payment(withdrawals[1], data["signed"])
 
 
 def test_payment_on_a_fork_is_not_sent_to_the_real_chain(service):

@@ -7,7 +7,7 @@ import time
 
 import pytest
 from chains import ETHER
-from gateway_service import HIGH_FEES, LOOKUP, SEND, KnownIssueError
+from gateway_service import HIGH_FEES, LOOKUP, SEND
 
 
 def send_and_disconnect(service, fields, fault):
@@ -44,9 +44,7 @@ def test_no_payment_is_acknowledged_behind_a_dropped_unanswered_one(service):
     hashes = [service.send_transaction(withdrawals[0])["result"]]
     service.chain.provider.make_request("anvil_dropAllTransactions", [])
     time.sleep(2.5)
-    assert service.expect_error(withdrawals[1], -32002, "nonce_blocked")["blocking_nonce"] == 0
-    service.withdraw_with_retries(build_cancellation(service))
-    hashes.append(service.send_transaction(withdrawals[1])["result"])
+    hashes.append(service.send_with_contested_nonce(withdrawals[1])["result"])
     service.assert_paid_once(withdrawals, hashes)
     assert service.chain.eth.get_balance(unanswered["to"]) == 0
 
@@ -66,17 +64,26 @@ def test_own_nonce_replaces_no_other_payment_after_a_restart(service, replacemen
     assert service.chain.eth.get_transaction_receipt(transaction_hash)["to"] == withdrawal["to"]
 
 
+def test_lagging_lookup_after_a_restart_frees_no_counted_nonce(service):
+    service.stop_mining()
+    repetition = send_with_rate_limit(service, service.build_withdrawal(**HIGH_FEES))
+    withdrawal = service.build_withdrawal()
+    transaction_hash = service.send_transaction(withdrawal)["result"]
+    service.restart_gateway(keeps_history=True)
+    service.node.handlers[LOOKUP] = lambda _call, _forward_call: {"result": None}
+    service.expect_error(repetition, -32000, "nonce_used")
+    service.assert_paid_once([withdrawal], [transaction_hash])
+
+
 def test_repetition_takes_no_reserved_nonce_after_a_restart(service):
     withdrawals = [service.build_withdrawal() for _ in range(2)]
     repetition = send_with_rate_limit(service, withdrawals[1])
     service.node.faults[SEND] = lambda _: 504
     data = service.expect_error(withdrawals[0], -32002, "outcome_unknown")
     service.restart_gateway(keeps_history=True)
-    blocked = service.expect_error(repetition, -32002, "nonce_blocked")
-    assert blocked["blocked_by"] == data["transaction_id"]
-    hashes = [service.send_transaction(data["transaction"])["result"]]
-    service.expect_error(blocked["transaction"], -32000, "nonce_taken")
-    hashes.append(service.send_transaction(withdrawals[1])["result"])
+    error = service.send_with_contested_nonce(repetition, data["signed"])["error"]["data"]
+    assert (error["code"], error["taken_by"]) == ("nonce_taken", data["transaction_id"])
+    hashes = [service.send_transaction(w)["result"] for w in (data["transaction"], withdrawals[1])]
     service.assert_paid_once(withdrawals, hashes)
 
 
@@ -99,45 +106,52 @@ def test_regular_stop_answers_a_payment_while_the_history_is_locked(service):
         service.history_directory / "gateway-history.sqlite",
         service.build_withdrawal(),
     )
-    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as connection:
-        connection.execute("BEGIN IMMEDIATE")
-        service.node.faults[SEND] = lambda send: service.gateway.process.terminate() or send()
+    connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+    with contextlib.closing(connection):
+
+        def lock_and_stop(forward_call):
+            connection.execute("BEGIN IMMEDIATE")
+            service.gateway.process.terminate()
+            return forward_call()
+
+        service.node.faults[SEND] = lock_and_stop
         service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
 def test_refused_repetition_after_a_restart_blocks_no_payment(service):
     service.chain.provider.make_request("anvil_setBalance", [service.sender, hex(2 * ETHER)])
     withdrawal = service.build_withdrawal(4 * ETHER, gas=hex(21_000))
     data = service.expect_error(withdrawal, -32000, "node_refused")
     service.restart_gateway(keeps_history=True)
-    assert "error" in service.send_transaction(data["transaction"])
+    service.expect_error(data["transaction"], -32000, "node_refused")
     service.restart_gateway(keeps_history=True)
+    # The nonce is not even contested.
+    service.stop_mining()
     expect_unblocked_account(service)
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
 def test_disconnect_during_an_unknown_outcome_blocks_no_payment(service):
     send_and_disconnect(service, service.build_withdrawal(), lambda _: 502)
     expect_unblocked_account(service)
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_new_call_after_a_disconnect_during_a_slow_send_pays_once(service):
+    withdrawal = service.build_withdrawal()
+    send_and_disconnect(service, withdrawal, lambda forward_call: forward_call())
+    data = service.expect_error(withdrawal, -32000, "nonce_used")
+    service.assert_paid_once([withdrawal], [data["equal_transaction_id"]])
+
+
 def test_own_nonce_takes_no_reserved_nonce_after_a_restart(service):
-    service.stop_mining()
-    sends, withdrawal = [], service.build_withdrawal(nonce=0)
-    service.node.faults[SEND] = lambda forward_call: sends.append(forward_call) or 504
-    service.expect_error(service.build_withdrawal(**HIGH_FEES), -32002, "outcome_unknown")
+    withdrawal = service.build_withdrawal(**HIGH_FEES)
+    service.node.faults[SEND] = lambda _: 504
+    data = service.expect_error(withdrawal, -32002, "outcome_unknown")
     service.restart_gateway(keeps_history=True)
-    answer = service.send_transaction(withdrawal)
-    sends[0]()
-    service.chain.provider.make_request("evm_mine", [])
-    if "result" in answer and service.chain.eth.get_balance(withdrawal["to"]) == 0:
-        raise KnownIssueError("the late send has replaced the acknowledged payment")
+    service.assert_late_send_replaces_no_payment(withdrawal, data["signed"], nonce=0)
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
 def test_first_attempt_does_not_block_its_fee_increase_after_a_restart(service):
+    service.stop_mining()
     withdrawal = service.build_withdrawal()
     service.node.faults[SEND] = lambda _: 504
     first = service.expect_error(withdrawal, -32002, "outcome_unknown")
@@ -145,23 +159,9 @@ def test_first_attempt_does_not_block_its_fee_increase_after_a_restart(service):
     increase = service.send_transaction(first["transaction"] | HIGH_FEES)["error"]["data"]
     service.restart_gateway(keeps_history=True)
     answer = service.send_transaction(increase["transaction"])
-    if "error" in answer:
-        data = answer["error"]["data"]
-        assert (data["code"], data["blocked_by"]) == ("nonce_blocked", first["transaction_id"])
-        transaction_hash = service.send_transaction(first["transaction"])["result"]
-        other = service.build_withdrawal()
-        hashes = [transaction_hash, service.send_transaction(other)["result"]]
-        service.assert_paid_once([withdrawal, other], hashes)
-        raise KnownIssueError("the fee increase got nonce_blocked by its own first attempt")
     service.assert_paid_once([withdrawal], [answer["result"]])
 
 
 def expect_unblocked_account(service):
-    """Raise `KnownIssueError` if a payment needs a cancellation first."""
     withdrawal = service.build_withdrawal(1)
-    answer = service.send_transaction(withdrawal)
-    if "error" in answer:
-        assert answer["error"]["data"]["code"] == "nonce_blocked"
-        service.withdraw_with_retries(build_cancellation(service))
-        service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
-        raise KnownIssueError("the payment got nonce_blocked until a cancellation")
+    service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])

@@ -2,13 +2,16 @@
 
 import itertools
 import random
+import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import requests
 from chains import ETHER
-from faulty_node import INTERNAL_ERROR, lose_request, lose_response
+from faulty_node import INTERNAL_ERROR, TOKEN, lose_request, lose_response
 from gateway_service import HIGH_FEES, LOOKUP, SEND, KnownIssueError
 from local_cluster import TIMEOUT_S
 from processes import wait_until
@@ -61,6 +64,16 @@ def test_faults_at_each_step_pay_each_withdrawal_once(service, seed):
         withdrawals += group
     service.assert_paid_once(withdrawals, hashes)
     assert service.chain.eth.get_transaction_count(service.sender) == len(withdrawals)
+
+
+@pytest.mark.parametrize("name", ["gateway", "cosigner"])
+def test_hangup_ends_no_service(service, name):
+    process = getattr(service, name).process
+    process.send_signal(signal.SIGHUP)
+    with pytest.raises(subprocess.TimeoutExpired):
+        process.wait(1)
+    withdrawal = service.build_withdrawal()
+    service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
 
 
 @pytest.mark.parametrize("is_answered", [True, False])
@@ -317,20 +330,16 @@ def test_rate_limit_does_not_free_the_nonce_of_an_unknown_outcome(service):
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_no_refusal_frees_the_nonce_of_an_unknown_outcome(service, is_restarted):
     service.node.faults[SEND] = lose_request
-    withdrawals = [service.build_withdrawal() for _ in range(2)]
-    data = service.expect_error(withdrawals[0], -32002, "outcome_unknown")
+    withdrawal = service.build_withdrawal()
+    data = service.expect_error(withdrawal, -32002, "outcome_unknown")
     if is_restarted:
         service.restart_gateway()
     for code, message in (-32005, "project ID request rate exceeded"), (-32000, "no funds"):
         answer = {"error": {"code": code, "message": message}}
-        for fields, name in [
-            (data["transaction"], "outcome_unknown"),
-            (withdrawals[1], "nonce_blocked"),
-        ]:
-            service.node.faults[SEND] = lambda _, answer=answer: answer
-            service.expect_error(fields, -32002, name)
-    hashes = [data["transaction_id"], service.withdraw_with_retries(withdrawals[1])]
-    service.assert_paid_once(withdrawals, hashes)
+        service.node.faults[SEND] = lambda _, answer=answer: answer
+        service.expect_error(data["transaction"], -32002, "outcome_unknown")
+    service.node.faults[SEND] = lambda _: answer
+    service.assert_late_send_replaces_no_payment(withdrawal, data["signed"])
 
 
 def assert_nonce_is_reserved(service, withdrawal, transaction_hash):
@@ -426,10 +435,7 @@ def test_refused_fee_increase_after_a_restart_frees_no_nonce(service, keeps_hist
     service.node.faults[SEND] = lambda _: 429
     increase = withdrawal | {"nonce": 0} if keeps_history else data["transaction"]
     service.expect_error(increase | HIGH_FEES, -32002, "unavailable")
-    blocked_data = service.expect_error(service.build_withdrawal(), -32002, "nonce_blocked")
-    assert blocked_data["blocked_by"] == data["transaction_id"]
-    service.withdraw_with_retries(data["transaction"])
-    assert_nonce_is_reserved(service, withdrawal, data["transaction_id"])
+    service.assert_late_send_replaces_no_payment(withdrawal, data["signed"])
 
 
 def test_refusals_before_and_after_an_unknown_fee_increase_free_no_nonce(service):
@@ -488,34 +494,87 @@ def test_restart_without_the_history_reuses_no_nonce(service):
         raise KnownIssueError("the second payment has replaced the acknowledged first one")
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
 def test_permanent_internal_error_blocks_no_other_payment(service):
     service.node.faults[SEND] = lambda _: INTERNAL_ERROR
     data = service.send_transaction(service.build_withdrawal())["error"]["data"]
     service.node.failing_transactions.add(data["signed"])
-    if "error" in (answer := service.send_transaction(service.build_withdrawal())):
-        assert answer["error"]["data"]["blocked_by"] == data["transaction_id"]
-        raise KnownIssueError("the payment waits for the cancellation of the failed one")
+    withdrawal = service.build_withdrawal()
+    service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+    service.expect_error(data["transaction"], -32000, "nonce_taken")
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
-def test_late_delivery_of_a_killed_call_replaces_no_payment(service):
+@pytest.mark.parametrize("fields", [{}, {"nonce": 0}])
+def test_late_delivery_of_a_killed_call_replaces_no_payment(service, fields):
+    withdrawal = service.build_withdrawal(**HIGH_FEES)
+    signed = service.kill_during_send(withdrawal)
+    service.assert_late_send_replaces_no_payment(withdrawal, signed, **fields)
+
+
+@pytest.mark.parametrize("service", [3], indirect=True)
+def test_contested_payment_has_an_unknown_outcome_until_it_is_mined(service):
     service.stop_mining()
-    forward_call = service.kill_during_send(service.build_withdrawal(**HIGH_FEES))
-    transaction_hash = service.withdraw_with_retries(service.build_withdrawal())
-    forward_call()
-    if not service.chain.provider.make_request(LOOKUP, [transaction_hash])["result"]:
-        raise KnownIssueError("the killed call's payment has replaced the acknowledged one")
+    service.kill_during_send(service.build_withdrawal())
+    withdrawals = [service.build_withdrawal() for _ in range(2)]
+    data = service.expect_error(withdrawals[0], -32002, "outcome_unknown")
+    later_hash = service.withdraw_with_retries(withdrawals[1])
+    service.restart_gateway(keeps_history=True)
+    service.expect_error(data["transaction"], -32002, "outcome_unknown")
+    service.chain.provider.make_request("evm_mine", [])
+    assert service.withdraw_with_retries(data["transaction"]) == data["transaction_id"]
+    service.assert_paid_once(withdrawals, [data["transaction_id"], later_hash])
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
 def test_new_call_after_a_lost_error_response_pays_once(service):
     service.node.faults[SEND] = lose_request
     withdrawal = service.build_withdrawal()
     # The caller never reads this response, and its lookup finds no payment.
     service.expect_error(withdrawal, -32002, "outcome_unknown")
     assert service.chain.eth.get_transaction_count(service.sender, "pending") == 0
-    service.send_transaction(withdrawal)
+    service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_new_call_after_the_late_send_of_an_unanswered_one_pays_once(service, is_killed):
+    withdrawal = service.build_withdrawal()
+    if is_killed:
+        signed = service.kill_during_send(withdrawal)
+    else:
+        service.node.faults[SEND] = lose_request
+        signed = service.expect_error(withdrawal, -32002, "outcome_unknown")["signed"]
+    transaction_hash = service.chain.eth.send_raw_transaction(signed).to_0x_hex()
+    data = service.expect_error(withdrawal, -32000, "nonce_used")
+    assert data["equal_transaction_id"] == transaction_hash
+    service.assert_paid_once([withdrawal], [transaction_hash])
+    # A caller that knows this hash as another withdrawal's calls again.
+    service.restart_gateway(keeps_history=True)
+    assert service.send_transaction(withdrawal)["result"] != transaction_hash
+
+
+def test_new_call_waits_while_its_unanswered_predecessor_can_be_mined(service):
+    service.stop_mining()
+    withdrawals = [service.build_withdrawal() for _ in range(2)]
+    service.kill_during_send(withdrawals[0])
+
+    def call_after_send(forward_call):
+        service.node.faults[LOOKUP] = lambda _: 429
+        return forward_call()
+
+    service.node.faults[SEND] = call_after_send
+    other = service.expect_error(withdrawals[1], -32002, "outcome_unknown")
+    data = service.expect_error(withdrawals[0], -32002, "nonce_blocked")
     service.chain.provider.make_request("evm_mine", [])
-    if service.chain.eth.get_balance(withdrawal["to"]) > ETHER:
-        raise KnownIssueError("the resend and the new call have both paid")
+    answers = [service.send_transaction(item["transaction"]) for item in (data, other)]
+    service.assert_paid_once(withdrawals, [answer["result"] for answer in answers])
+
+
+def test_equal_withdrawals_without_a_fault_are_all_paid(service):
+    withdrawal = service.build_withdrawal()
+    calls = [{"id": 1, "method": "eth_sendTransaction", "params": [withdrawal]}] * 20
+    url = f"{service.gateway.url}/ethereum"
+    for _ in range(2):
+        answers = requests.post(url, json=calls, auth=("", TOKEN), timeout=2 * TIMEOUT_S).json()
+        assert all("result" in answer for answer in answers), answers
+        service.restart_gateway(keeps_history=True)
+        url = f"{service.gateway.url}/ethereum"
+    service.chain.provider.make_request("evm_mine", [])
+    assert service.chain.eth.get_balance(withdrawal["to"]) == 40 * ETHER

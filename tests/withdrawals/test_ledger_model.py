@@ -5,7 +5,8 @@ import random
 import secrets
 import shutil
 import sqlite3
-from contextlib import closing
+import threading
+from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -55,6 +56,26 @@ def move_main_file(cosigner: Cosigner) -> None:
         path.unlink()
 
 
+@contextmanager
+def interrupt_request(cosigner: Cosigner, generator: random.Random):
+    """In 1 of 10 requests, cut the power before, during or after a sync that takes 20 ms."""
+    if generator.random() >= 0.1:
+        yield
+        return
+
+    def restart_cosigner():
+        cosigner.cut_power()
+        delay_path.unlink()
+        cosigner.start_process()
+
+    delay_path = Path(cosigner.environment["KEYMEND_SYNC_DELAY_FILE"])
+    delay_path.write_text("20000")
+    timer = threading.Timer(generator.uniform(0, 0.04), restart_cosigner)
+    timer.start()
+    yield
+    timer.join()
+
+
 @pytest.fixture(scope="module")
 def second_key(custodian):
     path = custodian.directory / "second.key"
@@ -69,6 +90,7 @@ def second_key(custodian):
 @pytest.mark.parametrize("seed", range(4))
 def test_chain_moves_what_the_rules_and_votes_allow(custodian, chain, second_key, seed):
     generator, key = random.Random(seed), custodian.ecdsa_key
+    fault_generator = random.Random(f"faults {seed}")
     recipient = Web3.to_checksum_address(secrets.token_bytes(20))
     transfer = chains.build_ethereum_transaction(nonce=0, to=recipient)
     withdrawals = [
@@ -124,7 +146,9 @@ def test_chain_moves_what_the_rules_and_votes_allow(custodian, chain, second_key
                     withdrawal.voters.add(name)
             else:
                 expected = predict_outcome(withdrawal)
-                assert request_signature(withdrawal) == expected, f"step {step}: {withdrawal}"
+                with interrupt_request(cosigner, fault_generator):
+                    outcome = request_signature(withdrawal)
+                assert outcome == expected, f"step {step}: {withdrawal}"
     signed = [withdrawal for withdrawal in withdrawals if withdrawal.signed]
     for withdrawal in signed:
         address = chains.derive_ethereum_address(key, withdrawal.path)

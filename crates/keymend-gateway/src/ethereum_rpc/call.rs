@@ -33,7 +33,7 @@ pub(super) struct Attempt {
     /// The hash of the sender, the chain ID and the nonce.
     nonce_hash: [u8; 16],
     pub(super) payment: Option<Payment>,
-    /// The history in which the node has refused every transmission of `payment`.
+    /// The history file in which the node has refused every transmission of `payment`.
     pub(super) refused_in: Option<HistoryId>,
 }
 
@@ -108,6 +108,16 @@ impl Call {
 
     pub(super) fn compute_effect_hash(&self) -> B256 {
         hash_effect(&self.request)
+    }
+
+    /// Returns whether `payment` is this call's, with any fee.
+    pub(super) fn is_paid_by(&self, payment: &Payment) -> bool {
+        payment.call_id == self.id && payment.effect_hash == self.compute_effect_hash()
+    }
+
+    /// Returns whether the gateway chooses the nonce.
+    pub(super) fn needs_nonce(&self) -> bool {
+        !self.has_own_nonce
     }
 
     fn compute_nonce_hash(&self) -> [u8; 16] {

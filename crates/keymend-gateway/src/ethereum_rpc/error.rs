@@ -36,6 +36,11 @@ impl RpcError {
         Self::with_code(RESOURCE_UNAVAILABLE, "unavailable", message)
     }
 
+    /// The call's transaction can still be mined.
+    pub(super) fn outcome_unknown(message: impl Display) -> Self {
+        Self::with_code(RESOURCE_UNAVAILABLE, "outcome_unknown", message)
+    }
+
     /// The transaction `hash` of another call has `nonce`.
     pub(super) fn nonce_taken(nonce: u64, hash: B256) -> Self {
         let message = format!("nonce {nonce} is taken by the transaction {hash} of another call");
@@ -48,22 +53,26 @@ impl RpcError {
         Self::with_code(INVALID_INPUT, "nonce_used", message)
     }
 
+    /// The transaction `hash` has `nonce` and the call's recipient, value and data.
+    pub(super) fn equal_transaction(nonce: u64, hash: B256) -> Self {
+        Self::nonce_used(nonce, format!("the equal transaction {hash}"))
+            .with_data("equal_transaction_id", json!(hash))
+    }
+
     /// The node may lack the transaction `hash` with `nonce`, without which it mines no later one.
-    pub(super) fn nonce_blocked(nonce: u64, hash: B256, problem: &str) -> Self {
+    pub(super) fn missing_transaction(nonce: u64, hash: B256, problem: &str) -> Self {
         let message = format!(
             "the Ethereum node has not accepted the earlier transaction {hash} with nonce {nonce}: \
              {problem}; remove the cause, repeat its call with that nonce, or cancel it with that \
              nonce and the account itself as `to`"
         );
-        let error = Self::with_code(RESOURCE_UNAVAILABLE, "nonce_blocked", message);
-        error.with_data("blocked_by", json!(hash)).with_data("blocking_nonce", nonce.into())
+        Self::nonce_blocked(nonce, hash, message)
     }
 
-    /// The history file reserves `nonce` for the transaction `hash`, which the node lacks.
-    pub(super) fn nonce_reserved(nonce: u64, hash: B256) -> Self {
-        let problem = "another process has answered its call with outcome_unknown (if that was on \
-                       another chain, delete the --history-file and restart)";
-        Self::nonce_blocked(nonce, hash, problem)
+    /// The call must wait for the transaction `hash` with `nonce`.
+    pub(super) fn nonce_blocked(nonce: u64, hash: B256, message: String) -> Self {
+        let error = Self::with_code(RESOURCE_UNAVAILABLE, "nonce_blocked", message);
+        error.with_data("blocked_by", json!(hash)).with_data("blocking_nonce", nonce.into())
     }
 
     /// Converts the node's answer to `eth_sendRawTransaction`, and keeps its message.

@@ -1,9 +1,14 @@
 //! The transactions of one account that a chain can still mine, by nonce.
 //!
-//! The invariant: a nonce is free only if the node has refused every transmission of every
-//! transaction with that nonce. A transmission counts from before its start.
+//! 1. A transaction is *live* from before its first transmission until the node has refused every
+//!    transmission. The history file has it for that time, without its signed bytes.
+//! 2. A nonce is *contested* while live transactions of several calls have it. A payment with such a
+//!    nonce is acknowledged only once it is mined.
+//! 3. Only a fee increase or a cancellation gets the nonce of an acknowledged payment.
+//! 4. A process sends only the bytes that one of its calls has signed or carried.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
@@ -15,7 +20,7 @@ const MAX_SIGNED_BYTES: usize = 16 << 20;
 /// How long a pending count outweighs a lower one, which a lagging replica of the node can report.
 const COUNT_LIFETIME: Duration = Duration::from_secs(60);
 
-/// Identifies the history of one process.
+/// Identifies a history file.
 pub(super) type HistoryId = [u8; 16];
 
 /// Identifies one `eth_sendTransaction` across its repetitions. Equal fields do not.
@@ -30,6 +35,12 @@ pub(super) struct CallId {
 impl CallId {
     pub(super) fn generate_id(has_own_nonce: bool) -> Self {
         Self { random_bytes: rand::random(), has_own_nonce, is_cancellation: false }
+    }
+
+    /// Returns an ID for the transaction `hash`, whose call is unknown and can be any fee increase.
+    pub(super) fn from_hash(hash: B256) -> Self {
+        let random_bytes = std::array::from_fn(|index| hash[index]);
+        Self { random_bytes, has_own_nonce: true, is_cancellation: false }
     }
 
     /// Returns the ID of the calls that cancel this one. Their repetitions cancel no other call.
@@ -48,12 +59,18 @@ pub(super) struct Payment {
     pub(super) effect_hash: B256,
     /// The maximum fee and the priority fee, per gas.
     pub(super) fees: [U256; 2],
+    /// Empty if only the history file knows the payment.
     pub(super) signed: Bytes,
 }
 
 impl Payment {
     pub(super) fn compute_hash(&self) -> B256 {
         keccak256(&self.signed)
+    }
+
+    /// Returns whether both differ only in their fees, so that either pays the same call.
+    pub(super) fn is_equivalent(&self, other: &Self) -> bool {
+        (self.call_id, self.effect_hash) == (other.call_id, other.effect_hash)
     }
 }
 
@@ -62,27 +79,54 @@ pub(super) enum Status {
     /// The node may have the transaction.
     Unknown,
     Accepted,
-    /// A call has returned the hash.
+    /// A call to this process has the hash as its result.
     Acknowledged,
 }
 
+/// A live transaction.
 #[derive(Clone, Debug)]
 pub(super) struct Entry {
+    pub(super) hash: B256,
     pub(super) payment: Payment,
     pub(super) status: Status,
+    /// Whether a response of any process has named `hash` as a call's payment.
+    pub(super) is_reported: bool,
     /// The transmissions that the node has not refused. The entry is removed at 0.
     transmission_count: u64,
     /// The calls to this process that have sent the payment, and are open or have been answered.
     caller_count: u64,
     pub(super) sent_at: Instant,
-    /// Whether the last resend has failed.
-    pub(super) is_blocking: bool,
+    /// Whether the node has lacked the transaction after the last search for a free nonce.
+    pub(super) is_missing: bool,
 }
 
 impl Entry {
+    /// Returns the entry of a transaction that another process has sent.
+    pub(super) fn new(hash: B256, payment: Payment, is_reported: bool) -> Self {
+        Self {
+            hash,
+            payment,
+            status: Status::Unknown,
+            is_reported,
+            transmission_count: 1,
+            caller_count: 0,
+            sent_at: Instant::now(),
+            is_missing: false,
+        }
+    }
+
     /// Returns whether the node has accepted the payment from a call, or a caller expects its resend.
     pub(super) fn may_resend(&self) -> bool {
-        self.status == Status::Acknowledged || self.caller_count > 0
+        !self.payment.signed.is_empty() && (self.is_acknowledged() || self.caller_count > 0)
+    }
+
+    pub(super) fn is_acknowledged(&self) -> bool {
+        self.status == Status::Acknowledged
+    }
+
+    /// Returns whether a response has the hash as its result, or an open one will.
+    pub(super) fn is_known_to_caller(&self) -> bool {
+        self.is_reported || (self.is_acknowledged() && self.caller_count > 0)
     }
 }
 
@@ -121,78 +165,114 @@ impl History {
         self.entries.range(start..end).next().map_or(end, |(nonce, _)| *nonce)
     }
 
+    /// Returns the entries above `nonce` that own their nonces.
+    pub(super) fn list_later_owners(&self, nonce: u64) -> Vec<(u64, Entry)> {
+        let lists = self.entries.range((Bound::Excluded(nonce), Bound::Unbounded));
+        lists.filter_map(|(nonce, list)| Some((*nonce, list.last()?.clone()))).collect()
+    }
+
     /// Counts a transmission of `payment`, which then owns `nonce`.
     pub(super) fn start_transmission(&mut self, nonce: u64, payment: &Payment) {
-        let mut entry = self.remove_entry(nonce, payment).unwrap_or_else(|| Entry {
-            payment: payment.clone(),
-            status: Status::Unknown,
+        let hash = payment.compute_hash();
+        let mut entry = self.remove_entry(nonce, hash).unwrap_or_else(|| Entry {
             transmission_count: 0,
-            caller_count: 0,
-            sent_at: Instant::now(),
-            is_blocking: false,
+            ..Entry::new(hash, payment.clone(), false)
         });
+        entry.payment = payment.clone();
         entry.transmission_count += 1;
         entry.caller_count += 1;
         entry.sent_at = Instant::now();
+        self.insert_entry(nonce, usize::MAX, entry);
+    }
+
+    /// Adds `entry` of another process, which this one does not resend. An owner of `nonce` stays its owner.
+    pub(super) fn import_entry(&mut self, nonce: u64, entry: Entry) {
+        match self.find_entry(nonce, entry.hash) {
+            None => self.insert_entry(nonce, 0, entry),
+            Some(known) => {
+                known.is_reported |= entry.is_reported;
+                // A row of format 2 has only its hash.
+                if known.payment.effect_hash.is_zero() {
+                    known.payment = Payment { signed: Bytes::new(), ..entry.payment };
+                }
+            }
+        }
+    }
+
+    /// Ends a transmission that cannot take effect. Returns whether `hash` has no other.
+    pub(super) fn record_refusal(&mut self, nonce: u64, hash: B256) -> bool {
+        let Some(entry) = self.find_entry(nonce, hash) else { return false };
+        entry.transmission_count -= 1;
+        entry.transmission_count == 0 && self.remove_entry(nonce, hash).is_some()
+    }
+
+    /// Records that the node has a transaction with `nonce`. A status never decreases.
+    pub(super) fn raise_status(&mut self, nonce: u64, hash: B256, status: Status) {
+        self.update_entry(nonce, hash, |entry| {
+            entry.status = entry.status.max(status);
+            (entry.sent_at, entry.is_missing) = (Instant::now(), false);
+        });
+    }
+
+    /// Returns whether a live transaction that does not pay the call of `hash` can replace `hash`.
+    ///
+    /// A cancellation pays nothing, so it is never contested.
+    pub(super) fn is_contested(&self, nonce: u64, hash: B256) -> bool {
+        let entries = self.get_entries(nonce);
+        entries.iter().find(|entry| entry.hash == hash).is_some_and(|own| {
+            !own.payment.call_id.is_cancellation
+                && entries.iter().any(|other| !other.payment.is_equivalent(&own.payment))
+        })
+    }
+
+    /// Records that the node has `hash`. Returns whether a call may have that as its result.
+    pub(super) fn acknowledge_entry(&mut self, nonce: u64, hash: B256) -> bool {
+        let is_final = !self.is_contested(nonce, hash)
+            || self.find_entry(nonce, hash).is_some_and(|entry| entry.is_acknowledged());
+        let status = if is_final { Status::Acknowledged } else { Status::Accepted };
+        self.raise_status(nonce, hash, status);
+        is_final
+    }
+
+    pub(super) fn set_owner(&mut self, nonce: u64, hash: B256) {
+        if let Some(entry) = self.remove_entry(nonce, hash) {
+            self.insert_entry(nonce, usize::MAX, entry);
+        }
+    }
+
+    pub(super) fn update_entry(&mut self, nonce: u64, hash: B256, update: impl FnOnce(&mut Entry)) {
+        self.find_entry(nonce, hash).map(update);
+    }
+
+    /// Records that a call which has sent `hash` gets no answer.
+    pub(super) fn record_disconnect(&mut self, nonce: u64, hash: B256) {
+        self.update_entry(nonce, hash, |e| e.caller_count = e.caller_count.saturating_sub(1));
+    }
+
+    fn find_entry(&mut self, nonce: u64, hash: B256) -> Option<&mut Entry> {
+        self.entries.get_mut(&nonce)?.iter_mut().find(|entry| entry.hash == hash)
+    }
+
+    /// An `index` past the end makes `entry` the owner.
+    fn insert_entry(&mut self, nonce: u64, index: usize, entry: Entry) {
         while (self.entries.len() >= MAX_NONCE_COUNT || self.signed_bytes > MAX_SIGNED_BYTES)
             && self.get_lowest_nonce() != Some(nonce)
             && let Some((_, list)) = self.entries.pop_first()
         {
             self.signed_bytes -= count_signed_bytes(&list);
         }
-        self.signed_bytes += payment.signed.len();
-        self.entries.entry(nonce).or_default().push(entry);
+        self.signed_bytes += entry.payment.signed.len();
+        let list = self.entries.entry(nonce).or_default();
+        list.insert(index.min(list.len()), entry);
     }
 
-    /// Counts a transmission by another process, which this one does not resend. An owner of `nonce` stays its owner.
-    pub(super) fn import_payment(&mut self, nonce: u64, payment: &Payment) {
-        if self.find_entry(nonce, payment).is_none() {
-            self.start_transmission(nonce, payment);
-            self.record_disconnect(nonce, payment);
-            self.entries.entry(nonce).or_default().rotate_right(1);
-        }
-    }
-
-    /// Ends a transmission that cannot take effect. Returns whether `payment` has no other.
-    pub(super) fn record_refusal(&mut self, nonce: u64, payment: &Payment) -> bool {
-        let Some(entry) = self.find_entry(nonce, payment) else { return false };
-        entry.transmission_count -= 1;
-        entry.transmission_count == 0 && self.remove_entry(nonce, payment).is_some()
-    }
-
-    /// Records that the node has a transaction with `nonce`. A status never decreases.
-    pub(super) fn raise_status(&mut self, nonce: u64, payment: &Payment, status: Status) {
-        self.update_entry(nonce, payment, |entry| {
-            entry.status = entry.status.max(status);
-            (entry.sent_at, entry.is_blocking) = (Instant::now(), false);
-        });
-    }
-
-    pub(super) fn update_entry(
-        &mut self,
-        nonce: u64,
-        payment: &Payment,
-        update: impl FnOnce(&mut Entry),
-    ) {
-        self.find_entry(nonce, payment).map(update);
-    }
-
-    /// Records that a call which has sent `payment` gets no answer.
-    pub(super) fn record_disconnect(&mut self, nonce: u64, payment: &Payment) {
-        self.update_entry(nonce, payment, |e| e.caller_count = e.caller_count.saturating_sub(1));
-    }
-
-    fn find_entry(&mut self, nonce: u64, payment: &Payment) -> Option<&mut Entry> {
-        self.entries.get_mut(&nonce)?.iter_mut().find(|e| e.payment.signed == payment.signed)
-    }
-
-    fn remove_entry(&mut self, nonce: u64, payment: &Payment) -> Option<Entry> {
+    fn remove_entry(&mut self, nonce: u64, hash: B256) -> Option<Entry> {
         let list = self.entries.get_mut(&nonce)?;
-        let entry = list.remove(list.iter().position(|e| e.payment.signed == payment.signed)?);
+        let entry = list.remove(list.iter().position(|entry| entry.hash == hash)?);
         if list.is_empty() {
             self.entries.remove(&nonce);
         }
-        self.signed_bytes -= payment.signed.len();
+        self.signed_bytes -= entry.payment.signed.len();
         Some(entry)
     }
 }

@@ -90,18 +90,20 @@ impl EthereumNode {
         Ok(!self.fetch_transaction(hash).await?.is_null())
     }
 
-    pub(super) async fn is_mined(&self, hash: B256) -> Result<bool> {
-        Ok(self.fetch_transaction(hash).await?["blockNumber"].is_string())
+    /// Returns whether the transaction `hash` is mined, or `None` if the node lacks it.
+    pub(super) async fn fetch_mining_status(&self, hash: B256) -> Result<Option<bool>> {
+        let found = self.fetch_transaction(hash).await?;
+        Ok((!found.is_null()).then(|| found["blockNumber"].is_string()))
     }
 
-    /// Returns the recipient, the value and the data of the transaction `hash`, if it is pending.
-    pub(super) async fn fetch_pending_effect(&self, hash: B256) -> Result<Option<EthereumRequest>> {
+    /// Returns the recipient, the value and the data of the transaction `hash`, which the node has.
+    pub(super) async fn fetch_effect(&self, hash: B256) -> Result<EthereumRequest> {
         let found = self.fetch_transaction(hash).await?;
-        if found.is_null() || found["blockNumber"].is_string() {
-            return Ok(None);
+        if found.is_null() {
+            return Err(RpcError::unavailable(format!("the Ethereum node has dropped {hash}")));
         }
         let fields = json!({ "to": found["to"], "value": found["value"], "input": found["input"] });
-        EthereumRequest::from_json(fields).map(Some).map_err(|error| {
+        EthereumRequest::from_json(fields).map_err(|error| {
             RpcError::unavailable(format!("the Ethereum node's transaction {hash}: {error}"))
         })
     }

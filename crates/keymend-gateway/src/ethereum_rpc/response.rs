@@ -1,62 +1,37 @@
 //! What the response to one HTTP request tells its caller about payments.
 
-use std::io::Write;
 use std::mem;
-use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::anyhow;
 use keymend_http::StopToken;
 use parking_lot::Mutex;
-use tokio::time::sleep;
 
-use super::history::{History, Payment};
-use super::history_file::{HistoryFile, Reservation};
-
-/// How long a response waits for its write after a stop signal. It must end before the server does.
-const STOP_WRITE_TIMEOUT: Duration = Duration::from_millis(500);
+use super::history_file::{EntryReference, HistoryFile};
 
 /// Dropping it before [`Self::commit_response`] records that the caller has disconnected.
 #[derive(Default)]
 pub(super) struct PendingResponse {
-    transmissions: Mutex<Vec<Transmission>>,
-    reservations: Mutex<Vec<Reservation>>,
-}
-
-pub(super) struct Transmission {
-    pub(super) history: Arc<Mutex<History>>,
-    pub(super) nonce: u64,
-    pub(super) payment: Payment,
+    transmissions: Mutex<Vec<EntryReference>>,
+    /// The transactions that the response names as the payments of its calls.
+    reports: Mutex<Vec<EntryReference>>,
 }
 
 impl PendingResponse {
-    pub(super) fn add_transmission(&self, transmission: Transmission) {
-        self.transmissions.lock().push(transmission);
+    pub(super) fn add_transmission(&self, reference: EntryReference) {
+        self.transmissions.lock().push(reference);
     }
 
-    pub(super) fn add_reservation(&self, reservation: Reservation) {
-        self.reservations.lock().push(reservation);
+    pub(super) fn add_report(&self, reference: EntryReference) {
+        self.reports.lock().push(reference);
     }
 
-    /// Must directly precede the response. The payments are sent, so a failed write only warns.
+    /// Must directly precede the response.
     pub(super) async fn commit_response(self, file: &HistoryFile, stop: &StopToken) {
-        let reservations = mem::take(&mut *self.reservations.lock());
-        let expire_write = async {
-            stop.cancelled().await;
-            sleep(STOP_WRITE_TIMEOUT).await;
-            Err(anyhow!("the gateway stops, and the write has taken over {STOP_WRITE_TIMEOUT:?}"))
-        };
-        if !reservations.is_empty()
-            && let Err(error) = tokio::select! {
-                result = file.save_reservations(reservations) => result,
-                result = expire_write => result,
-            }
-        {
-            drop(writeln!(
-                std::io::stderr(),
-                "warning: cannot write the --history-file: {error}; a restart can reuse the nonce \
-                 of a payment that the Ethereum node does not count yet"
-            ));
+        let reports = mem::take(&mut *self.reports.lock());
+        for EntryReference { history, nonce, hash, .. } in &reports {
+            history.lock().update_entry(*nonce, *hash, |entry| entry.is_reported = true);
+        }
+        if !reports.is_empty() {
+            file.save_outcomes(reports, stop).await;
         }
         self.transmissions.lock().clear();
     }
@@ -64,8 +39,8 @@ impl PendingResponse {
 
 impl Drop for PendingResponse {
     fn drop(&mut self) {
-        for Transmission { history, nonce, payment } in self.transmissions.get_mut() {
-            history.lock().record_disconnect(*nonce, payment);
+        for EntryReference { history, nonce, hash, .. } in self.transmissions.get_mut() {
+            history.lock().record_disconnect(*nonce, *hash);
         }
     }
 }

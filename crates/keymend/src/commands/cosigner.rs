@@ -15,11 +15,13 @@ use keymend_http::bind_listener;
 use keymend_protocol::api::{Cosignature, ErrorCode};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::operator::EncryptedKeygenArguments;
 use super::proposal::ask_for_confirmation;
 use crate::context::Context;
 use crate::failure::Failure;
+use crate::output::print_diagnostic;
 use crate::private_key::PrivateKey;
 
 #[derive(Debug, Subcommand)]
@@ -97,6 +99,14 @@ impl ServeArguments {
         };
         let path = self.ledger.unwrap_or_else(|| self.rules.with_file_name("ledger.sqlite"));
         context.run_graceful_server(async |stop| {
+            let mut hangups = signal(SignalKind::hangup())?;
+            tokio::spawn(async move {
+                while hangups.recv().await.is_some() {
+                    tokio::task::spawn_blocking(|| {
+                        print_diagnostic("warning: SIGHUP is ignored; restart the co-signer to apply --rules")
+                    });
+                }
+            });
             let listener = bind_listener(self.listen).with_context(|| format!("--listen {}", self.listen))?;
             if self.create_ledger {
                 Ledger::create_file(&path).context("--create-ledger")?;

@@ -16,6 +16,7 @@ use keymend_wallet::{Endpoint, Wallet};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use serde_json::json;
 use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
 use zeroize::Zeroizing;
 
 use super::key::DEFAULT_NAMESPACE;
@@ -71,6 +72,8 @@ impl Arguments {
     /// Serves until SIGINT or SIGTERM, and then answers the open requests.
     pub fn run(self, context: &Context) -> Result<()> {
         context.run_graceful_server(async |stop| {
+            // The default action would end the open sends without an answer.
+            let _hangups = signal(SignalKind::hangup())?;
             let Some(result) = stop.run_until_cancelled(self.create_gateway(context)).await else {
                 return Ok(());
             };

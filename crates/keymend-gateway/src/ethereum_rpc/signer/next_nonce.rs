@@ -4,103 +4,146 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 
-use super::Chain;
-use crate::ethereum_rpc::call::hash_effect;
+use super::chain::{Chain, NodeEntry, describe_file_error};
 use crate::ethereum_rpc::error::{Result, RpcError};
 use crate::ethereum_rpc::history::{Entry, Status};
-use crate::ethereum_rpc::history_file::Reservation;
 use crate::ethereum_rpc::node::Outcome;
+use crate::ethereum_rpc::response::PendingResponse;
 
 /// The age at which a transaction that the node's pending count lacks is sent again.
 const RESEND_DELAY: Duration = Duration::from_secs(2);
+/// The live transactions at which a nonce gets no new payment. Each costs a lookup.
+const MAX_CONTENDER_COUNT: usize = 32;
+
+/// Whether the node has a transaction with a nonce.
+enum NonceState {
+    Filled { was_missing: bool },
+    Vacant,
+}
 
 impl Chain {
-    /// Returns the lowest free nonce, after sending the payments below it that the node may lack.
+    /// Returns the lowest nonce that the node lacks, after sending the payments that it may lack.
     ///
-    /// It fails unless the node then has each of their nonces, since a gap holds up all later ones.
-    pub(super) async fn find_next_nonce(&self) -> Result<u64> {
+    /// It fails if that nonce is an acknowledged payment's, since a gap holds up all later ones.
+    /// It sends no payment with `effect_hash` that is unknown to its caller, who can be the new one.
+    pub(super) async fn find_next_nonce(&self, effect_hash: B256) -> Result<u64> {
         let mut nonce = self.node.fetch_pending_count(self.account_id.address).await?;
         let count = self.history.lock().record_count(nonce);
         // The node can lack an accepted payment only if it has lacked all before it.
         let mut may_be_dropped = true;
         loop {
             nonce = self.history.lock().skip_foreign_nonces(nonce, count);
-            let owner = self.history.lock().get_owner(nonce);
-            if let Some(entry) = owner {
-                may_be_dropped &= entry.sent_at.elapsed() > RESEND_DELAY;
-                if may_be_dropped || entry.is_blocking || entry.status == Status::Unknown {
-                    may_be_dropped &= self.resend_payment(nonce, &entry).await?;
-                }
-            } else {
-                match self.check_reservation(nonce).await? {
-                    Some((_, true)) => drop(self.history.lock().record_count(nonce + 1)),
-                    Some((Reservation { hash, is_acknowledged: false, .. }, false)) => {
-                        return Err(RpcError::nonce_reserved(nonce, hash));
-                    }
-                    // The node has dropped an acknowledged payment, or that was on another chain.
-                    _ => return Ok(nonce),
+            if self.history.lock().get_entries(nonce).is_empty() {
+                self.load_entries(nonce).await?;
+            }
+            let Some(owner) = self.history.lock().get_owner(nonce) else { return Ok(nonce) };
+            may_be_dropped &= owner.sent_at.elapsed() > RESEND_DELAY;
+            // A lagging replica can lack a payment of another process that a recent count has had.
+            let is_counted = nonce < count
+                && !owner.may_resend()
+                && self.history.lock().get_entries(nonce).iter().any(|entry| entry.is_reported);
+            if !is_counted
+                && (may_be_dropped || owner.is_missing || owner.status == Status::Unknown)
+            {
+                match self.fill_nonce(nonce, &owner, effect_hash).await? {
+                    NonceState::Filled { was_missing } => may_be_dropped &= was_missing,
+                    NonceState::Vacant => break,
                 }
             }
             nonce += 1;
         }
+        // These wait behind the vacant nonce. The next search reports their failures.
+        let later_owners = self.history.lock().list_later_owners(nonce);
+        for (_, owner) in later_owners {
+            if owner.is_acknowledged()
+                && owner.may_resend()
+                && !matches!(
+                    self.node.send_payment(&owner.payment).await,
+                    Outcome::Accepted { is_new: true }
+                )
+            {
+                break;
+            }
+        }
+        Ok(nonce)
     }
 
-    /// Returns the history file's row for `nonce`, and whether the node has its transaction.
-    pub(super) async fn check_reservation(
+    /// Resends `owner` if a caller expects that, and otherwise asks the node.
+    ///
+    /// The history counts no resend: with no call open, `owner` has a transmission that counts for good.
+    async fn fill_nonce(&self, nonce: u64, owner: &Entry, effect_hash: B256) -> Result<NonceState> {
+        let is_duplicate = owner.payment.effect_hash == effect_hash && !owner.is_acknowledged();
+        let (mut problem, mut is_rate_limited) = ("the node has dropped it".to_owned(), false);
+        if owner.may_resend() && !is_duplicate {
+            match self.node.send_payment(&owner.payment).await {
+                Outcome::Accepted { is_new } => {
+                    self.history.lock().raise_status(nonce, owner.hash, Status::Accepted);
+                    return Ok(NonceState::Filled { was_missing: is_new });
+                }
+                Outcome::NonceUsed(_) => {
+                    self.history.lock().raise_status(nonce, owner.hash, Status::Unknown);
+                    return Ok(NonceState::Filled { was_missing: false });
+                }
+                Outcome::Refused(error) => {
+                    (problem, is_rate_limited) =
+                        (error.get_message().into(), error.has_code("unavailable"));
+                }
+                Outcome::Unknown(message) => problem = message,
+            }
+        }
+        let blocked = RpcError::missing_transaction(nonce, owner.hash, &problem);
+        if !is_rate_limited && self.find_node_entry(nonce).await?.is_some() {
+            return Ok(NonceState::Filled { was_missing: false });
+        }
+        let mut history = self.history.lock();
+        history.update_entry(nonce, owner.hash, |entry| entry.is_missing = true);
+        let entries = history.get_entries(nonce);
+        let is_reserved =
+            entries.len() >= MAX_CONTENDER_COUNT || entries.iter().any(Entry::is_acknowledged);
+        if is_rate_limited || is_reserved { Err(blocked) } else { Ok(NonceState::Vacant) }
+    }
+
+    /// Fails if a new payment with `next_nonce` can be mined besides an equal one whose caller has
+    /// not learned its outcome. That caller can have looked for it in vain, and made this call.
+    pub(super) async fn check_duplicates(
         &self,
-        nonce: u64,
-    ) -> Result<Option<(Reservation, bool)>> {
-        let Some(reservation) = self.read_reservation(nonce).await? else { return Ok(None) };
-        let has_transaction = self.node.has_transaction(reservation.hash).await?;
-        Ok(Some((reservation, has_transaction)))
-    }
-
-    /// Fails if only the history file knows `nonce`, for a pending transaction with another effect.
-    pub(super) async fn check_replacement(&self, nonce: u64, effect_hash: B256) -> Result<()> {
-        if self.history.lock().get_entries(nonce).is_empty()
-            && let Some(Reservation { hash, .. }) = self.read_reservation(nonce).await?
-            && let Some(pending) = self.node.fetch_pending_effect(hash).await?
-            && hash_effect(&pending) != effect_hash
-        {
-            return Err(RpcError::nonce_taken(nonce, hash));
+        next_nonce: u64,
+        effect_hash: B256,
+        response: &PendingResponse,
+    ) -> Result<()> {
+        let nonces = self.file.list_unreported_nonces(self.account_id, effect_hash).await;
+        let nonces = nonces.map_err(|error| describe_file_error("read", &error))?;
+        let is_equal = |entry: &Entry| entry.payment.effect_hash == effect_hash;
+        for nonce in nonces.into_iter().filter(|nonce| *nonce != next_nonce) {
+            if self.history.lock().get_entries(nonce).is_empty() {
+                self.load_entries(nonce).await?;
+            }
+            let mut entries = self.history.lock().get_entries(nonce).to_vec();
+            entries.retain(is_equal);
+            let Some(last) = entries.last() else { continue };
+            if entries.iter().any(Entry::is_known_to_caller) {
+                continue;
+            }
+            let hash = match self.find_node_entry(nonce).await? {
+                Some(NodeEntry { entry, is_mined: true }) if !is_equal(&entry) => continue,
+                Some(NodeEntry { entry, is_mined: false })
+                    if !is_equal(&entry) || self.history.lock().is_contested(nonce, entry.hash) =>
+                {
+                    let message = format!(
+                        "the equal transaction {} with nonce {nonce} can still be mined, and may \
+                         be this call's; repeat the call once that nonce is mined",
+                        last.hash
+                    );
+                    return Err(RpcError::nonce_blocked(nonce, entry.hash, message));
+                }
+                Some(NodeEntry { entry, .. }) => entry.hash,
+                None => last.hash,
+            };
+            // One earlier transaction answers one call, also within a batch.
+            self.history.lock().update_entry(nonce, hash, |entry| entry.is_reported = true);
+            response.add_report(self.build_reference(nonce, hash));
+            return Err(RpcError::equal_transaction(nonce, hash));
         }
         Ok(())
-    }
-
-    async fn read_reservation(&self, nonce: u64) -> Result<Option<Reservation>> {
-        self.file.read_reservation(self.account_id, nonce).await.map_err(|error| {
-            RpcError::unavailable(format!(
-                "cannot read the gateway's --history-file: {error}; repair it, or delete it and \
-                 restart once the account's payments are mined"
-            ))
-        })
-    }
-
-    /// Fails unless the node has a transaction with `nonce`. Returns whether it may have lacked one before.
-    ///
-    /// The history counts no resend: with no call open, `entry` has a transmission that counts for good.
-    async fn resend_payment(&self, nonce: u64, entry: &Entry) -> Result<bool> {
-        let (payment, hash) = (&entry.payment, entry.payment.compute_hash());
-        let outcome = match entry.may_resend() {
-            true => self.node.send_payment(payment).await,
-            false if self.node.has_transaction(hash).await? => Outcome::Accepted { is_new: false },
-            // The caller can have looked for the payment in vain, and made a new call.
-            false => Outcome::Unknown("this process has told no caller that it resends it".into()),
-        };
-        let mut history = self.history.lock();
-        let problem = match outcome {
-            Outcome::Accepted { is_new } => {
-                history.raise_status(nonce, payment, Status::Accepted);
-                return Ok(is_new);
-            }
-            Outcome::NonceUsed(_) => {
-                history.raise_status(nonce, payment, Status::Unknown);
-                return Ok(false);
-            }
-            Outcome::Refused(error) => error.get_message().into(),
-            Outcome::Unknown(problem) => problem,
-        };
-        history.update_entry(nonce, payment, |entry| entry.is_blocking = true);
-        Err(RpcError::nonce_blocked(nonce, hash, &problem))
     }
 }

@@ -1,4 +1,4 @@
-//! Sends a payment whose transmission the history has counted, and records the outcome.
+//! Sends a payment whose transmission the history has counted, and determines the call's result.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,11 +7,15 @@ use alloy_primitives::B256;
 use keymend_http::StopToken;
 use tokio::time::{Instant, sleep};
 
-use super::{Chain, NonceGuard, Signer};
+use super::chain::{Chain, NodeEntry, describe_file_error};
+use super::claim::describe_conflict;
+use super::{NonceGuard, Signer};
+use crate::ethereum_rpc::call::Call;
 use crate::ethereum_rpc::error::{Result, RpcError};
 use crate::ethereum_rpc::history::{Payment, Status};
 use crate::ethereum_rpc::node::Outcome;
 
+const MINING_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a transmission may continue after a stop signal. It must end before the server does.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -24,12 +28,19 @@ impl Signer {
         stop: &StopToken,
         nonce: u64,
         payment: Payment,
-    ) -> (bool, Result<B256>) {
+    ) -> (bool, Result<bool>) {
         let stop = stop.clone();
         let task = tokio::spawn(async move {
             let _guard = guard;
+            let references = vec![chain.build_reference(nonce, payment.compute_hash())];
+            let save_and_send = async {
+                match chain.file.save_entries(references.clone()).await {
+                    Ok(()) => chain.node.send_payment(&payment).await,
+                    Err(error) => Outcome::Refused(describe_file_error("write", &error)),
+                }
+            };
             let outcome = tokio::select! {
-                outcome = chain.node.send_payment(&payment) => outcome,
+                outcome = save_and_send => outcome,
                 () = async { stop.cancelled().await; sleep(STOP_TIMEOUT).await } => {
                     Outcome::Unknown("the gateway stops, and the Ethereum node has not answered".into())
                 }
@@ -37,30 +48,29 @@ impl Signer {
             if matches!(outcome, Outcome::Accepted { .. }) {
                 *self.progressed_at.lock() = Instant::now();
             }
-            chain.record_outcome(nonce, &payment, outcome)
+            let (is_refused, result) = chain.record_outcome(nonce, &payment, outcome);
+            if is_refused {
+                chain.file.save_outcomes(references, &stop).await;
+            }
+            (is_refused, result)
         });
         task.await.expect("the task neither panics nor is aborted")
     }
 }
 
 impl Chain {
-    /// Returns whether the node has refused every transmission of `payment`, and the call's result.
+    /// Returns whether the node has refused every transmission of `payment`, and if it has accepted
+    /// this one, whether `payment` is acknowledged.
     fn record_outcome(
         &self,
         nonce: u64,
         payment: &Payment,
         outcome: Outcome,
-    ) -> (bool, Result<B256>) {
-        let report_unknown = |problem: &str| {
-            RpcError::unavailable(problem).with_data("code", "outcome_unknown".into())
-        };
-        let mut history = self.history.lock();
+    ) -> (bool, Result<bool>) {
+        let (hash, mut history) = (payment.compute_hash(), self.history.lock());
         match outcome {
-            Outcome::Accepted { .. } => {
-                history.raise_status(nonce, payment, Status::Acknowledged);
-                (false, Ok(payment.compute_hash()))
-            }
-            Outcome::Unknown(problem) => (false, Err(report_unknown(&problem))),
+            Outcome::Accepted { .. } => (false, Ok(history.acknowledge_entry(nonce, hash))),
+            Outcome::Unknown(problem) => (false, Err(RpcError::outcome_unknown(problem))),
             // The transaction can be an earlier attempt of this call, also one of another process.
             Outcome::NonceUsed(error) => {
                 // No nonce below a chosen one or a recent count is free, so the count lags.
@@ -68,12 +78,59 @@ impl Chain {
                     history.record_count(nonce.saturating_add(1));
                 }
                 let owner = format!("this or another transaction ({})", error.get_message());
-                (history.record_refusal(nonce, payment), Err(RpcError::nonce_used(nonce, owner)))
+                (history.record_refusal(nonce, hash), Err(RpcError::nonce_used(nonce, owner)))
             }
-            Outcome::Refused(error) => match history.record_refusal(nonce, payment) {
+            Outcome::Refused(error) => match history.record_refusal(nonce, hash) {
                 true => (true, Err(error)),
-                false => (false, Err(report_unknown(error.get_message()))),
+                false => (false, Err(RpcError::outcome_unknown(error.get_message()))),
             },
         }
+    }
+
+    /// Returns whether the node has a transaction with `nonce` that a call other than `call` has sent.
+    pub(super) async fn has_contender(&self, nonce: u64, call: &Call) -> bool {
+        let is_other = |payment: &Payment| {
+            !call.is_paid_by(payment) && payment.call_id.get_cancellation_id() != call.id
+        };
+        let is_contested =
+            self.history.lock().get_entries(nonce).iter().any(|e| is_other(&e.payment));
+        is_contested
+            && matches!(self.find_node_entry(nonce).await, Ok(Some(found)) if is_other(&found.entry.payment))
+    }
+
+    /// Waits up to `timeout` until the chain decides the contested `nonce`.
+    pub(super) async fn wait_for_mining(
+        &self,
+        nonce: u64,
+        call: &Call,
+        stop: &StopToken,
+        timeout: Duration,
+    ) -> Result<B256> {
+        let poll_node = async {
+            loop {
+                if let Some(NodeEntry { entry, is_mined }) =
+                    self.find_node_entry(nonce).await.ok()?
+                {
+                    let mut history = self.history.lock();
+                    if is_mined && call.is_paid_by(&entry.payment) {
+                        history.raise_status(nonce, entry.hash, Status::Acknowledged);
+                        return Some(Ok(entry.hash));
+                    }
+                    let entries = history.get_entries(nonce);
+                    if is_mined || !entries.iter().any(|own| call.is_paid_by(&own.payment)) {
+                        return Some(Err(describe_conflict(nonce, call, &entry)));
+                    }
+                }
+                sleep(MINING_POLL_INTERVAL).await;
+            }
+        };
+        let result = stop.run_until_cancelled(tokio::time::timeout(timeout, poll_node)).await;
+        result.and_then(|result| result.ok()?).unwrap_or_else(|| {
+            Err(RpcError::outcome_unknown(format!(
+                "a transaction of another call can also be mined with nonce {nonce}; repeat the \
+                 call until the chain has mined one of them (after a reset of the chain, delete the \
+                 --history-file and restart)"
+            )))
+        })
     }
 }
