@@ -510,7 +510,7 @@ def test_late_delivery_of_a_killed_call_replaces_no_payment(service, fields):
     service.assert_late_send_replaces_no_payment(withdrawal, signed, **fields)
 
 
-@pytest.mark.parametrize("service", [3], indirect=True)
+@pytest.mark.parametrize("service", [8], indirect=True)
 def test_contested_payment_has_an_unknown_outcome_until_it_is_mined(service):
     service.stop_mining()
     service.kill_during_send(service.build_withdrawal())
