@@ -9,7 +9,7 @@
 
 **Cost.** A corrupt node with a retired quorum's keys can stop its peers' creations, refreshes and listings until it is fenced. Without those keys, it can for the first 2.5 s of a peer's process.
 
-**Open.** A listing in the first seconds after the restore still omits the key. All 5 present holders then run from disks older than its arrival, and only another cell knows it. No option was built:
+A listing in the first seconds after the restore still omitted the key, until [a later fix](listing-omitted-a-key-of-a-retired-layout.md). All 5 present holders then run from disks older than its arrival, and only another cell knows it. These options were not built:
 
 | Option | Why not |
 |---|---|

@@ -1,27 +1,33 @@
-# The simulator restored a majority of an earlier cell
+# A restored majority of an earlier cell denied or omitted a key
 
-**Found by** seed 140106476 at cdc5b5d2 (K4): a listing omitted a key.
+**Found by** the simulator (K4). In seed 140106476 at cdc5b5d2 a listing omitted a key. In seed 194033745 at c59fdaa8 and 144918aa a read got `key_not_found`.
 
-**Cause.** A cell had grown from 5 nodes to 11. Of the 5 restored nodes, 3 were among its first 5, and their backups preceded the growth. Pages of one change and delays of 1.5 s
-kept them from merging a peer's state within the 2.5 s of T3, so they served as a majority of the old cell. The failing listing had 4 scans, which make no page among 11 nodes.
+**Cause.** A cell had grown to 11 nodes. A minority was restored to backups from before the growth, and was a majority of the old cell. Slow pages kept those nodes from
+merging a peer's state within the 2.5 s of T3, so they served, finished their rounds among themselves, and concluded from them. A round stayed valid after one of them had merged.
 
-**Why no design closes it.** Those 3 see the same messages as a current majority whose fourth node is corrupt and announces a state that it never delivers. That majority must serve.
+**Wrong turns.** Commit 8e58162d stopped the simulator from asking such nodes, and 3ff04a84 widened that exemption until a model review took it back. The argument was that these nodes see the same as a current
+majority beside a corrupt node that announces a state and never delivers it. That is true, but such a majority only has to sign (P4). It need not deny or list.
 
-**The check is narrower now.** The last phase sends no read, creation or listing to a node while it and a majority of its own cell lack the newest layout. A model review accepted that.
-The threat model names the limit.
+**Fix.** `StartCheck` makes `has_checked_catalog` false while the state may be outdated; [the catalog](../../docs/internals/catalog.md#the-round) has the three conditions. Denials, scans, named creations
+and the counts of a retirement already wait for that. The simulator's exemption is removed.
 
-**Test.** `restored_majority_of_an_earlier_cell_omits_a_key_until_it_has_merged`: 2 such nodes omit nothing, and 3 do until they have merged.
+**Argument (K3).** The check only withholds conclusions, so it adds no wrong answer. A restored node that has a link with any current node sees that node's tag in the first heartbeat, and a pull that ends has merged the later layout,
+which starts a new round. Three peers that have passed the check include an honest one, which had no such link or had merged it, and whose state this node has.
 
-## The limit outlasts the majority
+| Option | Why not |
+|---|---|
+| Withhold only after a page has shown a valid layout | The first page can be late too |
+| A timeout for members of the cell | It only moves the wrong answer |
+| Require 3 announcing peers | An earlier cell of 5 has only 2 beside its majority |
+| No timeout for unknown links | Anyone can open one |
+| Withhold in `can_conclude` | That also stops refreshes, moves and unnamed creations |
 
-**Found by** seed 194033745 at c59fdaa8 (K4): a read got `key_not_found`.
+**Cost.** After a restart of a whole cell, denials, listings and named creations fail retryably for 2.5 s. Signing and readiness do not wait. A corrupt member that announces a state and never delivers it
+prolongs that until it is fenced, but only on nodes that restart while fewer than 3 of their honest peers have finished a round. Anyone who reaches the peer port can prolong it to 15 s.
 
-**Cause.** The same limit. Backups of 4 of a cell's first 7 nodes were restored after it had grown to 11. With pages of one change and 10% frame loss, they served and finished
-their rounds among themselves. One of them then merged, which ended the check's exemption. The other 3 were holders of the key in the old layout, and still lacked the newest one 13 s after their start.
-K3 needs the majority only at one instant, and a round stays valid until its node learns of a layout.
+**Open, and no design closes it.** A restored majority that no current node reaches within 2.5 s sees the same messages as a cell that has never grown and has 2 nodes down, and that cell must list its keys.
+If all members of the earlier cell are restored or down, and the added nodes deliver no page for 15 s, they look like strangers. The current `cluster.json` prevents both.
 
-**Open.** It also happens at 6f5ce54e. Commit 3ff04a84 exempted such nodes from the check. A model review took that back, because a denied key is a wrong answer, so the seed still fails.
-
-**Not built.** A node could withhold denials once a page has shown it a valid layout that it lacks. That only shortens the window: a real page has 256 KiB, and the majority can be cut off before the first.
-
-**Test.** `restored_majority_of_an_earlier_cell_denies_no_key` expects the failure with 3 such nodes, and none with 2.
+**Tests.** `restored_majority_of_an_earlier_cell_denies_no_key` was the expected failure. `restored_majority_of_an_earlier_cell_omits_no_key` replaces a test that asserted the omission.
+`restored_earlier_cell_omits_no_key_while_the_added_nodes_connect` covers the other two conditions, and `announced_states_of_two_corrupt_peers_block_no_round_during_restarts` the cost.
+The expected failure is `isolated_majority_of_an_earlier_cell_omits_no_key`.

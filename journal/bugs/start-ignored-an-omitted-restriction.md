@@ -26,7 +26,7 @@ An omitted change still grants nothing, and a serving node that has the rotation
 **What stays open.** A real revocation stays on at most 2 nodes if the others are a majority. Its command had exited with 4, and `cluster status` names it. Those others see the same as when
 [one retired key forges it](retired-key-completed-a-proposal.md). The expected failure is `omitted_revocation_of_retired_operators_spreads_from_two_nodes`.
 A returning cell that no other cell reaches within 0.5 s serves without their changes, like any nodes that are cut off. It cannot tell a partition from other cells that are down,
-and must then sign with its own majority, so a longer wait only moves the limit. The expected failure is `returning_cell_in_a_partition_does_not_sign_for_a_revoked_client`.
+and must then sign with its own majority, so a longer wait only moves the limit. It now [waits for the voters and raises an alarm](returning-cell-ignored-the-voters.md).
 
 **Cost.** A start takes up to 3.5 s longer while a peer has an omitted change without witnesses, and that of a whole cell among several 0.5 s.
 

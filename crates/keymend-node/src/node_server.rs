@@ -132,14 +132,15 @@ impl NodeServer {
             start_quorum: config.start_quorum,
         };
         let time = clock.get_time(Instant::now());
-        for change in file_changes {
-            services.audit.record_event(time.unix_ms, AuditEvent::from_change(&change));
+        for change in &file_changes {
+            services.audit.record_event(time.unix_ms, AuditEvent::from_change(change));
         }
         let entropy = EntropySource::new(|bytes| UnwrapErr(SysRng).fill_bytes(bytes));
         let mut node = Node::new(node_config, key, cluster, entries, entropy, time);
         // The store has yet to examine its damage.
         node.set_possible_damage(true);
         node.load_store_history(history);
+        node.record_file_changes(&file_changes);
         if !is_state_durable {
             node.mark_state_unstored();
         }

@@ -249,6 +249,8 @@ pub enum Alarm {
     FileChanged { path: String },
     #[error("keys can be exported to the new recovery set {recovery_set} after its waiting period")]
     RecoverySetApproved { recovery_set: crate::RecoverySetId },
+    #[error("the cell has started without the voters {voters:?}, so it can lack a revocation")]
+    StartedWithoutVoters { voters: Vec<NodeId> },
 }
 
 /// S6: the requests whose audit events share a quota.

@@ -449,6 +449,11 @@ impl Node {
         self.reconciler.plan_repeated_pass(&self.context);
     }
 
+    /// S7: the stored state lacked these `changes` of the cluster file. A driver calls this before any input.
+    pub fn record_file_changes(&mut self, changes: &[SignedChange]) {
+        self.context.record_file_changes(changes);
+    }
+
     /// T3: the cluster state of [`Self::new`] may not be durable. Until a write succeeds, the node
     /// reports a stored digest of zeros. A driver calls this before any input.
     pub fn mark_state_unstored(&mut self) {

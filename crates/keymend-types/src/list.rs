@@ -164,13 +164,25 @@ impl Filter {
     ///
     /// Under rendezvous hashing, no key changes between two cells that both layouts have with the same weights.
     pub fn find_source_cells<'a>(&self, cluster: &'a ClusterState) -> Vec<&'a Cell> {
+        self.select_source_cells(cluster.get_active_layouts())
+    }
+
+    /// Like [`Self::find_source_cells`], for the retired layouts. Restored disks can have keys in those (S7).
+    pub fn find_former_cells<'a>(&self, cluster: &'a ClusterState) -> Vec<&'a Cell> {
+        self.select_source_cells(cluster.get_retired_layouts())
+    }
+
+    fn select_source_cells<'a>(
+        &self,
+        layouts: impl Iterator<Item = &'a Arc<Placement>>,
+    ) -> Vec<&'a Cell> {
         let contains = |placement: &Placement, cell: &Cell| {
             let mut cells = placement.get_layout().cells.iter();
             cells.any(|other| (other.cell_id, other.weight) == (cell.cell_id, cell.weight))
         };
         let listed = &self.placement.get_layout().cells[self.cursor.cell_offset];
         let mut cells = Vec::new();
-        for placement in cluster.get_active_layouts() {
+        for placement in layouts {
             let is_kept = contains(placement, listed);
             cells.extend(placement.get_layout().cells.iter().filter(|cell| {
                 cell.cell_id == listed.cell_id || !is_kept || !contains(&self.placement, cell)

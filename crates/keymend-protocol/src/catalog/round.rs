@@ -24,9 +24,10 @@ pub(crate) struct CatalogRound {
 }
 
 impl Context {
-    /// Returns whether this node has compared its catalog with a majority of each of its cells.
+    /// Returns whether this node has compared its catalog with a majority of each of its cells, and
+    /// has no sign that those cells are outdated.
     pub(crate) fn has_checked_catalog(&self) -> bool {
-        self.catalog.is_finished
+        self.catalog.is_finished && !self.may_have_outdated_state()
     }
 
     /// Returns whether the catalog can have a row with `seed` for which this node has no task.
@@ -36,7 +37,7 @@ impl Context {
 
     /// Like [`Self::may_have_undiscovered_row`], for any seed.
     pub(crate) fn may_have_undiscovered_rows(&self) -> bool {
-        !self.catalog.is_finished || !self.catalog.undetermined.is_empty()
+        !self.has_checked_catalog() || !self.catalog.undetermined.is_empty()
     }
 
     /// L2: returns whether a creation with `seed` is refused by some honest holder if it has a row.
@@ -85,7 +86,7 @@ impl Context {
     /// Returns the holders of `seed` in each layout that has this node among them, until its round ends.
     fn list_unchecked_holders(&self, seed: Seed) -> impl Iterator<Item = Holders> {
         (self.cluster.get_active_layouts())
-            .filter(|_| !self.catalog.is_finished)
+            .filter(|_| !self.has_checked_catalog())
             .map(move |layout| layout.select_holders(seed))
             .filter(|holders| holders.contains(&self.id))
     }

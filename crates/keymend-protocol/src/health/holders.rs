@@ -3,12 +3,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use keymend_crypto::THRESHOLD;
+use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 
 use super::ShareState;
 use crate::api::Requirement;
 use crate::conclusion::Conclusion;
 use crate::key::{CertifiedRecord, HeldVersion, KeyDetails, KeyRecord};
+use crate::link::UNRESPONSIVE_AFTER;
 use crate::reconcile::{KeySet, Reconciler};
 use crate::{Context, KeyId, NodeId};
 
@@ -155,7 +156,20 @@ pub(crate) fn is_certainly_absent(
     context.keys.get_latest(key_id).is_none()
         && !reconciler.has_task(key_id)
         && !context.may_have_undiscovered_row(key_id.get_seed())
-        && reconciler.has_heard_holders(context, key_id)
+        && (reconciler.has_heard_holders(context, key_id)
+            || can_catalog_replace_holders(context, reconciler, key_id))
         && !reconciler.may_have_undiscovered_key(context, key_id)
         && context.can_conclude(Conclusion::NoOtherVersion)
+}
+
+/// S7, K3: returns whether the round stands in for the inventories of the unresponsive holders of `key_id`.
+///
+/// In a cell of 5, the 3 other holders are its majority, so it adds no evidence to their own.
+fn can_catalog_replace_holders(context: &Context, reconciler: &Reconciler, key_id: &KeyId) -> bool {
+    let mut cells =
+        context.cluster.get_active_layouts().filter_map(|layout| layout.find_cell(context.id));
+    // Just after the start, an unresponsive peer may only be connecting.
+    context.get_now() - context.started_at > UNRESPONSIVE_AFTER
+        && cells.all(|cell| cell.members.len() > HOLDER_COUNT)
+        && reconciler.has_heard_responsive_holders(context, key_id)
 }

@@ -15,6 +15,7 @@ use super::input::LinkTimer;
 use super::liveness::{Liveness, MAX_PERIOD};
 use super::process::Challenge;
 use super::pull::answer_page_request;
+use super::startup::update_start_check;
 use super::verification::{ReceivedChanges, receive_changes};
 use super::{Claim, HEARTBEAT_INTERVAL, Heartbeat, Introduction, Link, LinkInfo, LinkMessage};
 use crate::conclusion::Conclusion;
@@ -24,11 +25,13 @@ use crate::message::{Frame, Message};
 use crate::{Action, Alarm, Context, Instant, LinkId, NodeId, Time};
 
 /// Closes a link that is silent, or neither authenticated nor carrying pages, for this long.
-const LINK_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const LINK_TIMEOUT: Duration = Duration::from_secs(15);
 /// Closes an on-demand link that carries only heartbeats for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Two links that open within this time were dialed from both ends at once.
 const SIMULTANEOUS_WINDOW: Duration = Duration::from_secs(1);
+/// The first link format whose ends compare two links by the same clock.
+const MIN_SHARED_CLOCK_FORMAT: u8 = 8;
 /// A replaced link still delivers for this long and a round trip, since the other end switches later.
 const REPLACED_LINK_GRACE: Duration = Duration::from_millis(500);
 
@@ -150,6 +153,7 @@ pub(super) fn maintain_links(context: &mut Context) {
     dial_replacement_links(context);
     update_overdue_renewals(context);
     context.gossip.staging.expire_pages(&context.cluster, context.time.monotonic);
+    update_start_check(context);
     context.emit_event(Event::Tick);
     context.start_timer(HEARTBEAT_INTERVAL, LinkTimer::Heartbeat);
 }
@@ -223,6 +227,7 @@ fn handle_heartbeat(context: &mut Context, link_id: LinkId, heartbeat: &Heartbea
         let Some(process) = proof.verify_process(link.challenge) else {
             return close_link(context, link_id);
         };
+        link.sync.peer_opened_at = Instant(heartbeat.sent_us);
         link.claim = Some(Claim {
             node_id: heartbeat.node_id,
             process,
@@ -327,12 +332,17 @@ fn adopt_link(
         peer.link_id.and_then(|old_id| Some((old_id, context.links.links.get(&old_id)?)))
     {
         let is_same_process = old.claim.is_some_and(|old| old.process == process);
-        let is_simultaneous = (link.opened_at - old.opened_at).max(old.opened_at - link.opened_at)
-            < SIMULTANEOUS_WINDOW;
+        // A handshake can end much later at one end, so both use the clock of the lower node ID.
+        // An end with an earlier format uses its own.
+        let uses_peer_clock =
+            is_same_process && (node_id < context.id || link.format < MIN_SHARED_CLOCK_FORMAT);
+        let [new_time, old_time] = [link, old]
+            .map(|link| if uses_peer_clock { link.sync.peer_opened_at } else { link.opened_at });
+        let is_simultaneous = (new_time - old_time).max(old_time - new_time) < SIMULTANEOUS_WINDOW;
         let is_preferred = if is_same_process && is_simultaneous {
             link.seed.get_id() > old.seed.get_id()
         } else {
-            link.opened_at >= old.opened_at
+            new_time >= old_time
         };
         // Both ends may have dialed a replacement of the same link.
         let renewed_seed_ids =

@@ -6,13 +6,14 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 
 use super::connection::update_link;
-use super::dial::{dial_permanent_peers, select_permanent_peers};
+use super::dial::{dial_permanent_peers, keep_on_demand_link, select_permanent_peers};
 use super::erasure::ErasureAnswer;
 use super::input::LinkTimer;
 use super::merge::MergeReport;
 use super::pull::Transfer;
 use super::pull::request_changes;
 use super::staging::Staging;
+use super::startup::{StartCheck, update_start_check};
 use super::verification::ReceivedChanges;
 use super::voting::VoteVersion;
 use super::{Link, LinkMessage, startup};
@@ -45,6 +46,7 @@ pub(crate) struct Gossip {
     /// When this process first had the majorities of T3.
     majority_at: Option<Instant>,
     is_start_timer_running: bool,
+    pub(super) start_check: StartCheck,
     /// When this process got its approval, unless it started with it.
     pub(crate) approved_at: Option<Instant>,
     tag: u64,
@@ -79,6 +81,7 @@ impl Gossip {
         Self {
             majority_at: None,
             is_start_timer_running: false,
+            start_check: StartCheck::default(),
             approved_at: None,
             tag: 0,
             past_tags: BTreeSet::new(),
@@ -114,6 +117,8 @@ impl Gossip {
 
 #[derive(Default)]
 pub(super) struct LinkSync {
+    /// The other end's clock in its first heartbeat, which it sends when the link opens.
+    pub(super) peer_opened_at: Instant,
     /// The tag of the latest frame.
     pub(super) announced_tag: Option<u64>,
     /// T7: from the latest heartbeat.
@@ -130,6 +135,8 @@ pub(super) struct LinkSync {
     pub(super) merged_until: Option<Instant>,
     /// T12: like `merged_tag` and `merged_until`, except for deferred replacements.
     pub(super) deferred_merge: Option<(u64, Instant)>,
+    /// Whether all pages of a pull have arrived, whatever the node has refused of them.
+    pub(super) has_ended_pull: bool,
     pub(super) is_waiting: bool,
     pub(super) has_open_request: bool,
     pub(super) transfer: Option<Transfer>,
@@ -348,6 +355,7 @@ pub(super) fn compare_cluster_state(context: &mut Context, link_id: LinkId, tag:
     } else {
         release_held_messages(context, link_id);
     }
+    update_start_check(context);
     // Concurrent changes give peers many different tags, so a request cannot wait for the timer.
     if let Some(link) = context.links.links.get(&link_id)
         && link.is_authenticated
@@ -380,21 +388,50 @@ pub(crate) fn get_startup_status(context: &Context) -> Option<StartupStatus> {
 }
 
 /// T3: only an authenticated link counts, and only once all of its state is merged.
-fn count_merges(context: &Context) -> Vec<CellMerge> {
+pub(super) fn list_merged_peers(context: &Context) -> BTreeSet<NodeId> {
     let links = context.links.links.values().filter(|link| link.sync.is_current(&context.gossip));
-    startup::count_start_merges(context, &links.filter_map(Link::get_sender).collect())
+    links.filter_map(Link::get_sender).collect()
 }
 
-/// T3: returns whether a peer outside the majority, as in another cell, may be about to supply a change.
-fn is_change_expected(context: &Context, majority_at: Instant) -> bool {
-    let mut links = context.links.links.values().filter(|link| link.is_authenticated);
+fn count_merges(context: &Context) -> Vec<CellMerge> {
+    startup::count_start_merges(context, &list_merged_peers(context))
+}
+
+/// Returns whether this node's cell is one of several, and none of its members serves.
+fn is_whole_cell_starting(context: &Context) -> bool {
     let is_serving = |peer: &NodeId| {
         context.links.find_link(*peer).is_some_and(|link| link.report.condition.is_serving)
     };
     let (cell_peers, gossip_peers) = (&context.links.cell_peers, &context.links.gossip_peers);
     let has_other_cell = !cell_peers.is_empty() && !gossip_peers.is_subset(cell_peers);
+    has_other_cell && !cell_peers.iter().any(is_serving)
+}
+
+/// T3: returns the voters that a restarted cell lacks, unless it has merged with a majority of them.
+fn find_missing_voters(context: &Context) -> Option<Vec<NodeId>> {
+    let is_restart = context.gossip.start_check.has_stored_keys && is_whole_cell_starting(context);
+    let voters = context.cluster.get_voters().filter(|_| is_restart)?;
+    let merge = startup::count_voter_merges(context, voters, &list_merged_peers(context));
+    (merge.missing_count > 0).then_some(merge.unmerged_nodes)
+}
+
+/// One member dials the voters for its cell, so that a start of all nodes needs few links. The others
+/// start when it serves.
+fn dial_missing_voters(context: &mut Context) {
+    let mut lower_peers = context.links.cell_peers.range(..context.id);
+    if !lower_peers.any(|peer| context.is_responsive(*peer)) {
+        let mut voters = find_missing_voters(context).unwrap_or_default();
+        voters.retain(|voter| !context.links.is_permanent(*voter));
+        voters.into_iter().for_each(|voter| keep_on_demand_link(context, voter));
+    }
+}
+
+/// T3: returns whether a peer outside the majority, as in another cell, may be about to supply a change.
+fn is_change_expected(context: &Context, majority_at: Instant) -> bool {
+    let mut links = context.links.links.values().filter(|link| link.is_authenticated);
     let is_recent = context.get_now() - majority_at < OTHER_CELL_TIMEOUT;
-    (has_other_cell && is_recent && !cell_peers.iter().any(is_serving))
+    (is_recent && is_whole_cell_starting(context))
+        || find_missing_voters(context).is_some()
         || links.any(|link| !link.sync.is_current(&context.gossip))
 }
 
@@ -407,6 +444,7 @@ fn delay_start(context: &mut Context) -> bool {
         now - majority_at < super::UNRESPONSIVE_AFTER && is_change_expected(context, majority_at);
     if is_delayed && !std::mem::replace(&mut context.gossip.is_start_timer_running, true) {
         context.start_timer(SYNC_INTERVAL, LinkTimer::RetryStart);
+        dial_missing_voters(context);
     }
     is_delayed
 }
@@ -424,8 +462,12 @@ fn try_start_serving(context: &mut Context) -> bool {
         && (!context.gossip.confirmed_tags.is_disjoint(&context.gossip.past_tags)
             || (startup::has_majorities(&count_merges(context)) && !delay_start(context)));
     if can_start {
+        if let Some(voters) = find_missing_voters(context) {
+            context.raise_alarm(Alarm::StartedWithoutVoters { voters });
+        }
         context.state = NodeState::Serving;
         select_permanent_peers(context);
+        update_start_check(context);
         context.emit_event(Event::Tick);
     }
     can_start

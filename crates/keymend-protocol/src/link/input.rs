@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::startup::StartCheck;
 use super::{HEARTBEAT_INTERVAL, connection, dial, gossip};
 use crate::schedule::Timer;
 use crate::{Context, LinkId, NodeId};
@@ -27,6 +28,7 @@ impl From<LinkTimer> for Timer {
 
 /// Applies the stored cluster state, and dials the node's peers.
 pub(crate) fn start_links(context: &mut Context) {
+    context.gossip.start_check = StartCheck::new(context);
     gossip::apply_cluster_state(context);
     context.start_timer(HEARTBEAT_INTERVAL, LinkTimer::Heartbeat);
 }

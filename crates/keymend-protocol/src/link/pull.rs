@@ -176,6 +176,10 @@ pub(super) fn finish_pull(
     }
     let Some(link) = context.links.links.get_mut(&link_id) else { return };
     link.sync.has_open_request = link.sync.transfer.is_some();
+    link.sync.has_ended_pull = true;
+    if let Some(peer) = link.get_sender() {
+        context.gossip.start_check.unmerged_peers.remove(&peer);
+    }
     link.sync.has_deferred_replacement = has_deferred_replacement;
     if is_approved {
         context.gossip.has_refused_layout |= !layouts.is_empty();

@@ -2,20 +2,26 @@
 
 use std::collections::BTreeSet;
 
+use keymend_crypto::THRESHOLD;
 use serde::{Deserialize, Serialize};
 
-use crate::api::CellMerge;
+use super::connection::LINK_TIMEOUT;
+use super::gossip::list_merged_peers;
+use super::{Link, UNRESPONSIVE_AFTER};
+use crate::api::{CellMerge, NodeState};
 use crate::cluster::{Cell, Change, ClusterState, LayoutId, Record, SignedChange, Voters};
+use crate::event::Event;
 use crate::message::Message;
 use crate::reconcile::ReconcileMessage;
 use crate::repair::RepairMessage;
-use crate::{BootId, Context, NodeId, StateDigest};
+use crate::{BootId, Context, Instant, NodeId, StateDigest};
 
 /// Whose cluster state a starting node merges before it serves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StartQuorum {
-    /// That of a majority of its cell.
+    /// That of a majority of its cell. If the whole cell starts, it also waits up to 2.5 s for a majority
+    /// of the voters, and then serves with an alarm.
     #[default]
     Cell,
     /// Also that of a majority of the voters, so a cell that returns in a partition misses no
@@ -29,6 +35,112 @@ impl StartQuorum {
     pub fn is_default(&self) -> bool {
         *self == Self::default()
     }
+}
+
+/// K3: what a process knows about the age of the state with which it has started.
+///
+/// Restored nodes can be a majority of a cell that has grown since their backups. So their majority
+/// lets them sign, but shows the absence of no key while another node may have a later layout.
+#[derive(Default)]
+pub(super) struct StartCheck {
+    /// Whether the process has started with entries, so that its disk can be a backup.
+    pub(super) has_stored_keys: bool,
+    /// The newest retired layout of the state with which the process has started.
+    retired_layout: Option<LayoutId>,
+    /// Whether that state lacked a retirement that the process has merged during this check.
+    has_missed_retirement: bool,
+    /// The cell peers of that state from which no pull has ended.
+    pub(super) unmerged_peers: BTreeSet<NodeId>,
+    /// When the process began to serve.
+    serving_since: Option<Instant>,
+    may_be_outdated: bool,
+    /// Whether 3 cell peers have passed this check with no later state. One of them is honest, so no
+    /// corrupt node can withhold this process's conclusions afterwards.
+    is_finished: bool,
+}
+
+impl StartCheck {
+    pub(super) fn new(context: &Context) -> Self {
+        let cells = list_required_cells(&context.cluster, context.id);
+        let members = cells.iter().flat_map(|(_, cell)| &cell.members);
+        Self {
+            has_stored_keys: context.keys.get_entries().range(..).next().is_some(),
+            retired_layout: find_retired_layout(context),
+            unmerged_peers: members.map(|member| member.node_id).collect(),
+            ..Self::default()
+        }
+    }
+}
+
+impl Context {
+    /// K3: returns whether a peer may have a layout from before this process that it has yet to merge.
+    pub(crate) fn may_have_outdated_state(&self) -> bool {
+        self.gossip.start_check.may_be_outdated
+    }
+
+    /// S7: returns whether this node's disk can precede the moves out of a retired layout.
+    pub(crate) fn has_missed_retirement(&self) -> bool {
+        self.gossip.start_check.has_missed_retirement
+    }
+
+    /// Notes the `changes` that the cluster file has added to the stored state at the start.
+    pub(crate) fn record_file_changes(&mut self, changes: &[SignedChange]) {
+        let (mut has_retirement, mut is_new) = (false, false);
+        for body in changes.iter().filter_map(|signed| signed.parse_body().ok()) {
+            for record in body.get_records() {
+                has_retirement |= matches!(record, Record::RetireLayout(_));
+                is_new |=
+                    matches!(record, Record::Incarnation(approved) if approved.node_id == self.id);
+            }
+        }
+        self.gossip.start_check.has_missed_retirement |= has_retirement && !is_new;
+    }
+}
+
+/// Evaluates the [`StartCheck`] again. Called for each message of the links, and once per tick.
+pub(super) fn update_start_check(context: &mut Context) {
+    if context.gossip.start_check.is_finished || context.state != NodeState::Serving {
+        return;
+    }
+    let (now, retired_layout) = (context.get_now(), find_retired_layout(context));
+    let merged_peers = list_merged_peers(context);
+    let has_passed = |peer: &&NodeId| {
+        context.find_condition(**peer).is_some_and(|condition| condition.has_checked_catalog)
+    };
+    let witness_count =
+        merged_peers.intersection(&context.links.cell_peers).filter(has_passed).count();
+    let is_new = context.gossip.approved_at.is_some();
+    let check = &mut context.gossip.start_check;
+    let serving_time = now - *check.serving_since.get_or_insert(now);
+    check.unmerged_peers.retain(|peer| !merged_peers.contains(peer));
+    // A node that has started without its approval has no earlier disk.
+    check.has_missed_retirement |= !is_new && check.retired_layout != retired_layout;
+    check.is_finished = witness_count >= THRESHOLD;
+
+    let (gossip, check) = (&context.gossip, &context.gossip.start_check);
+    // Nodes that a later layout has added are unknown, so anyone can open a link like theirs. Such a
+    // link counts only at first, and while pages bring valid changes.
+    let is_any_link_awaited =
+        serving_time < LINK_TIMEOUT || now - gossip.staging.progressed_at < LINK_TIMEOUT;
+    let is_awaited = |link: &Link| {
+        link.sync.announced_tag.is_some()
+            && !link.sync.has_ended_pull
+            && !link.sync.is_current(gossip)
+            && (is_any_link_awaited
+                || link.get_sender().is_some_and(|peer| check.unmerged_peers.contains(&peer)))
+    };
+    // Those nodes need some time to dial this process.
+    let may_be_outdated = !check.is_finished
+        && ((check.has_stored_keys && serving_time < UNRESPONSIVE_AFTER)
+            || context.links.links.values().any(is_awaited));
+    if may_be_outdated != check.may_be_outdated {
+        context.gossip.start_check.may_be_outdated = may_be_outdated;
+        context.emit_event(Event::CatalogRoundChanged);
+    }
+}
+
+fn find_retired_layout(context: &Context) -> Option<LayoutId> {
+    context.cluster.get_retired_layouts().next().map(|placement| placement.get_id())
 }
 
 /// Returns the cells of which `node_id` needs a majority: its own in every active layout.
@@ -74,16 +186,24 @@ pub(super) fn count_start_merges(
     merged_peers: &BTreeSet<NodeId>,
 ) -> Vec<CellMerge> {
     let mut merges = count_merges(&context.cluster, context.id, merged_peers);
-    merges.extend(find_required_voters(context).map(|Voters { layout, node_ids, .. }| {
-        let is_merged = |member: &NodeId| *member == context.id || merged_peers.contains(member);
-        count_majority(
-            &context.cluster,
-            (layout, CellMerge::VOTERS_ID),
-            node_ids.into_iter(),
-            is_merged,
-        )
-    }));
+    let voters = find_required_voters(context);
+    merges.extend(voters.map(|voters| count_voter_merges(context, voters, merged_peers)));
     merges
+}
+
+/// Like [`count_merges`] for the `voters`.
+pub(super) fn count_voter_merges(
+    context: &Context,
+    Voters { layout, node_ids, .. }: Voters,
+    merged_peers: &BTreeSet<NodeId>,
+) -> CellMerge {
+    let is_merged = |member: &NodeId| *member == context.id || merged_peers.contains(member);
+    count_majority(
+        &context.cluster,
+        (layout, CellMerge::VOTERS_ID),
+        node_ids.into_iter(),
+        is_merged,
+    )
 }
 
 fn count_majority(

@@ -32,7 +32,7 @@ use self::scan::{may_be_restored, scan_keys};
 use crate::api::{
     ErrorCode, MAX_PAGE_SIZE, Operation, Request, RequestError, WaitList, WaitReason,
 };
-use crate::cluster::{ClusterState, LayoutId, count_placeable};
+use crate::cluster::{Cell, ClusterState, LayoutId, count_placeable};
 use crate::conclusion::Conclusion;
 use crate::key::KeyDetails;
 use crate::reconcile::Reconciler;
@@ -47,6 +47,8 @@ const CERTIFICATES_PER_JOB: usize = 8;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a page that is already complete waits for the remaining nodes.
 const GRACE_PERIOD: Duration = Duration::from_millis(50);
+/// The first link format that has [`ListMessage::OutdatedScanResponse`].
+const MIN_OUTDATED_SCAN_FORMAT: u8 = 8;
 
 /// A message of a listing, or of a poll for statuses.
 #[derive(Debug, Serialize, Deserialize)]
@@ -85,6 +87,16 @@ pub enum ListMessage {
         /// One for each of the keys.
         holdings: Vec<Holding>,
     },
+    /// Replaces `ScanResponse` if the sender's disk can precede the moves out of a retired layout.
+    /// From link format 8.
+    OutdatedScanResponse {
+        /// Echoes the request.
+        listing_id: u64,
+        /// As in `ScanResponse`.
+        scan: Option<Scan>,
+        /// As in `ScanResponse`.
+        may_be_restored: bool,
+    },
 }
 
 impl ListMessage {
@@ -107,8 +119,12 @@ pub(crate) struct Listings {
 /// A page for which this node is the entry node.
 struct Listing {
     requester: Requester,
+    request: Request,
+    cursor: Cursor,
     filter: Filter,
     limit: usize,
+    /// The most keys of one scan.
+    max_key_count: usize,
     started_at_ms: u64,
     awaited: BTreeSet<NodeId>,
     frontiers: BTreeMap<NodeId, Frontier>,
@@ -118,6 +134,10 @@ struct Listing {
     partial_scans: BTreeMap<NodeId, Vec<KeyId>>,
     /// Whether a node has reported `may_be_restored`.
     has_restored_node: bool,
+    /// The nodes that have sent an `OutdatedScanResponse`.
+    outdated: BTreeSet<NodeId>,
+    /// S7: whether those could be 3 holders, so that the page also needs the cells of the retired layouts.
+    includes_former_cells: bool,
     candidates: Candidates,
     /// The layouts that were active at the start.
     layouts: Vec<LayoutId>,
@@ -186,6 +206,43 @@ impl Listing {
         is_valid
     }
 
+    /// Asks `node_ids` for their scans.
+    fn request_scans(
+        &mut self,
+        context: &mut Context,
+        listing_id: u64,
+        node_ids: BTreeSet<NodeId>,
+    ) {
+        let Self { cursor, max_key_count, .. } = *self;
+        for node_id in node_ids {
+            let request = Box::new(self.request.clone());
+            context.send_message(
+                node_id,
+                ListMessage::ScanRequest { listing_id, request, cursor, max_key_count },
+            );
+            self.awaited.insert(node_id);
+        }
+    }
+
+    /// S7: if all holders of a key have disks from before its move, only its former holders may have it.
+    fn record_outdated_node(&mut self, context: &mut Context, listing_id: u64, sender: NodeId) {
+        if !self.awaited.contains(&sender) || self.includes_former_cells {
+            return;
+        }
+        self.outdated.insert(sender);
+        let cells = self.filter.find_source_cells(&context.cluster);
+        if cells
+            .iter()
+            .any(|cell| count_holders(cell, |id| self.outdated.contains(id)) >= THRESHOLD)
+        {
+            let asked = list_reachable_members(context, &cells);
+            let former =
+                list_reachable_members(context, &self.filter.find_former_cells(&context.cluster));
+            self.includes_former_cells = true;
+            self.request_scans(context, listing_id, &former - &asked);
+        }
+    }
+
     /// Returns the end of the page. Afterwards, `partial_scans` has only the scans that it rests on.
     fn select_frontier(&mut self, context: &Context) -> Option<Frontier> {
         let frontier = self.find_frontier(context, false);
@@ -212,20 +269,20 @@ impl Listing {
             return None;
         }
         let cells = self.filter.find_source_cells(cluster);
+        let former_cells =
+            self.includes_former_cells.then(|| self.filter.find_former_cells(cluster));
         let is_covered = |frontier: &Frontier| {
+            let is_lagging = |node_id: &NodeId| {
+                self.frontiers.get(node_id) < Some(frontier)
+                    || (!counts_partial_scans && self.partial_scans.contains_key(node_id))
+            };
+            let may_hide_share = |id: &NodeId| is_lagging(id) && !cluster.is_removed(*id);
             cells.iter().all(|cell| {
-                let count_holders = |is_included: &dyn Fn(&NodeId) -> bool| {
-                    let members = cell.members.iter().filter(|member| is_included(&member.node_id));
-                    count_placeable(members.map(|member| member.zone.as_str()))
-                };
-                let is_lagging = |node_id: &NodeId| {
-                    self.frontiers.get(node_id) < Some(frontier)
-                        || (!counts_partial_scans && self.partial_scans.contains_key(node_id))
-                };
-                count_holders(&is_lagging) <= HOLDER_COUNT - THRESHOLD
-                    && count_holders(&|id| is_lagging(id) || self.uninformed.contains(id))
+                count_holders(cell, is_lagging) <= HOLDER_COUNT - THRESHOLD
+                    && count_holders(cell, |id| is_lagging(id) || self.uninformed.contains(id))
                         < HOLDER_COUNT
-            })
+            }) && (former_cells.iter().flatten())
+                .all(|cell| count_holders(cell, may_hide_share) < THRESHOLD)
         };
         let mut frontiers: Vec<Frontier> = self.frontiers.values().copied().collect();
         frontiers.sort_unstable();
@@ -258,10 +315,22 @@ impl Listings {
             ListMessage::ScanRequest { listing_id, request, cursor, max_key_count } => {
                 let scan = scan_keys(context, reconciler, &request, cursor, max_key_count);
                 let may_be_restored = may_be_restored(context, reconciler, scan.as_ref());
-                let response = ListMessage::ScanResponse { listing_id, scan, may_be_restored };
+                let format = context.links.get_format(sender);
+                let response = match context.has_missed_retirement()
+                    && format.is_none_or(|format| format >= MIN_OUTDATED_SCAN_FORMAT)
+                {
+                    true => ListMessage::OutdatedScanResponse { listing_id, scan, may_be_restored },
+                    false => ListMessage::ScanResponse { listing_id, scan, may_be_restored },
+                };
                 context.send_message(sender, response);
             }
             ListMessage::ScanResponse { listing_id, scan, may_be_restored } => {
+                self.merge_scan(context, sender, listing_id, scan, may_be_restored);
+            }
+            ListMessage::OutdatedScanResponse { listing_id, scan, may_be_restored } => {
+                if let Some(listing) = self.open.get_mut(&listing_id) {
+                    listing.record_outdated_node(context, listing_id, sender);
+                }
                 self.merge_scan(context, sender, listing_id, scan, may_be_restored);
             }
             ListMessage::HoldingRequest { poll_id, key_ids } => {
@@ -294,32 +363,28 @@ impl Listings {
         let cursor = Cursor::decode(&context.cluster, &cursor)?;
         let filter = Filter::new(&context.cluster, namespace, cursor)?;
         let cells = filter.find_source_cells(&context.cluster);
-        let members = cells.iter().flat_map(|cell| &cell.members).map(|member| member.node_id);
-        let awaited: BTreeSet<_> =
-            members.filter(|node_id| context.is_reachable(*node_id)).collect();
+        let members = list_reachable_members(context, &cells);
         // The page ends near the shortest scan, so each node returns more than its fair share.
         let fair_share =
-            limit.min(MAX_MERGED_KEYS) * HOLDER_COUNT / awaited.len().max(HOLDER_COUNT);
+            limit.min(MAX_MERGED_KEYS) * HOLDER_COUNT / members.len().max(HOLDER_COUNT);
         let max_key_count = fair_share + fair_share / 4 + 16;
         // A random ID keeps a late response to an earlier process out of this page.
         let listing_id = context.rng.random();
-        for node_id in &awaited {
-            let request = Box::new(request.clone());
-            context.send_message(
-                *node_id,
-                ListMessage::ScanRequest { listing_id, request, cursor, max_key_count },
-            );
-        }
-        let listing = Listing {
+        let mut listing = Listing {
             requester,
+            request: request.clone(),
+            cursor,
             filter,
             limit,
+            max_key_count,
             started_at_ms: context.time.unix_ms,
-            awaited,
+            awaited: BTreeSet::new(),
             frontiers: BTreeMap::new(),
             uninformed: BTreeSet::new(),
             partial_scans: BTreeMap::new(),
             has_restored_node: false,
+            outdated: BTreeSet::new(),
+            includes_former_cells: false,
             candidates: Candidates::default(),
             layouts: context
                 .cluster
@@ -329,6 +394,7 @@ impl Listings {
             timer: context.start_timer(LISTING_TIMEOUT, Timer::Listing(listing_id)),
             phase: Phase::Scanning,
         };
+        listing.request_scans(context, listing_id, members);
         self.open.insert(listing_id, listing);
         Ok(())
     }
@@ -453,6 +519,17 @@ impl Listings {
             waits.add_waiters(reason, 1, listing.awaited.iter().copied());
         }
     }
+}
+
+/// Returns how many holders of one key the members of `cell` for which `is_included` holds can be.
+fn count_holders(cell: &Cell, is_included: impl Fn(&NodeId) -> bool) -> usize {
+    let members = cell.members.iter().filter(|member| is_included(&member.node_id));
+    count_placeable(members.map(|member| member.zone.as_str()))
+}
+
+fn list_reachable_members(context: &Context, cells: &[&Cell]) -> BTreeSet<NodeId> {
+    let members = cells.iter().flat_map(|cell| &cell.members).map(|member| member.node_id);
+    members.filter(|node_id| context.is_reachable(*node_id)).collect()
 }
 
 /// T4 and T5: returns the namespace, the cursor and the limit of an authorized listing.

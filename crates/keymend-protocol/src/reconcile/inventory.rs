@@ -379,6 +379,13 @@ impl Reconciler {
         self.has_quorum_in_own_layouts(context, key_id, |peer| self.has_covered(peer, key_id))
     }
 
+    /// Like [`Self::has_heard_holders`], but an unresponsive cell peer counts as heard.
+    pub(crate) fn has_heard_responsive_holders(&self, context: &Context, key_id: &KeyId) -> bool {
+        self.has_quorum_in_own_layouts(context, key_id, |peer| {
+            self.has_covered(peer, key_id) || !context.is_responsive(peer)
+        })
+    }
+
     /// Returns the possible holders of any of this node's keys whose pull has not reached `key_id`.
     pub(super) fn list_unsynchronized_holders(
         &self,

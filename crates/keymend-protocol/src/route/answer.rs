@@ -138,7 +138,17 @@ impl Routes {
         let Some(route) = self.forwarded.get(&route_id) else { return };
         let operation = &route.request.item.operation;
         let key_id = operation.get_key_id().copied().unwrap_or(KeyId::new(seed, [0; 24]));
-        let absent = route.evidence.list_deniers(Denial::Absent);
+        let mut absent = route.evidence.list_deniers(Denial::Absent);
+        // K5: a creation asks no former holder, so a silent one must not block the read that precedes it.
+        // This holder has taken part in every retirement, so it would have the row of the name.
+        if matches!(operation, Operation::GetNamedKey { .. })
+            && absent.contains(&context.id)
+            && route.evidence.placements.iter().all(|holders| holders.contains(&context.id))
+            && !context.has_missed_retirement()
+        {
+            let holders = context.cluster.list_possible_former_holders(&key_id, &absent);
+            absent.extend(holders.into_iter().filter(|holder| !context.is_reachable(*holder)));
+        }
         if context.cluster.list_possible_former_holders(&key_id, &absent).is_empty() {
             let error = create_absence_error(context, operation, key_id);
             return self.finish_route(context, route_id, Err(error));

@@ -208,7 +208,6 @@ impl Simulation {
     fn check_keys_remembered(&mut self, keys: &[SpreadKey]) -> CheckResult {
         let running = self.list_running_nodes();
         let Some(node_id) = self.draw_node(running) else { return Ok(()) };
-        let is_within_limit = !is_in_outdated_majority(&self.cluster, node_id);
         for SpreadKey { row, name } in keys {
             let key_id = row.key_id;
             for holder in self.cluster.get_holders(key_id).into_iter() {
@@ -225,9 +224,6 @@ impl Simulation {
                     "node_id {holder} reports a complete recovery with {report:?}, below {row:?}"
                 );
             }
-            if !is_within_limit {
-                continue;
-            }
             let creation = name.clone().map(build_creation);
             for operation in [Operation::GetKey(key_id)].into_iter().chain(creation) {
                 let request = self.cluster.create_request(operation);
@@ -237,8 +233,7 @@ impl Simulation {
                 }
             }
         }
-        let listed = is_within_limit.then(|| list_all_keys(&mut self.cluster, node_id));
-        let Some(listed) = listed.flatten() else { return Ok(()) };
+        let Some(listed) = list_all_keys(&mut self.cluster, node_id) else { return Ok(()) };
         for key_id in keys.iter().map(|key| key.row.key_id) {
             require!(listed.contains(&key_id), "K4", "node_id {node_id} omits key_id {key_id}");
         }
@@ -282,18 +277,6 @@ fn has_newest_layout(cluster: &Cluster, node_id: NodeId) -> bool {
         [cluster.get_node(node_id).get_cluster_state(), cluster.get_cluster_state()]
             .map(|state| state.get_newest_layout().map(|layout| layout.get_id()));
     own == newest
-}
-
-/// K3, T3: returns whether `node_id` and a majority of its cell in its own state lack the newest layout.
-/// A minority of a grown cell can be that majority, and then knows nothing of the other nodes' rows.
-fn is_in_outdated_majority(cluster: &Cluster, node_id: NodeId) -> bool {
-    let is_outdated = |id: NodeId| cluster.is_running(id) && !has_newest_layout(cluster, id);
-    let layout = cluster.get_node(node_id).get_cluster_state().get_newest_layout();
-    is_outdated(node_id)
-        && layout.and_then(|layout| layout.find_cell(node_id)).is_some_and(|cell| {
-            let outdated = cell.members.iter().filter(|member| is_outdated(member.node_id));
-            2 * outdated.count() > cell.members.len()
-        })
 }
 
 /// K1: every node of a key's cell has its row.

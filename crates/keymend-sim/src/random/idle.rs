@@ -21,6 +21,8 @@ const SEED_PERIOD: u64 = 5;
 const LAYOUT_CHANGE_COUNT: usize = 3;
 /// Covers the spread of a change, the inventories of a new node and the catalog's round.
 const SETTLING_TIME: Duration = Duration::from_secs(8);
+/// How often the nodes' statuses are read within that time.
+const PENDING_SAMPLE_COUNT: u32 = 16;
 /// Covers two passes of the sweep.
 const IDLE_TIME: Duration = Duration::from_secs(5);
 
@@ -50,7 +52,15 @@ impl Simulation {
             });
             self.add_or_replace_member();
             self.mark_unmoved_keys(&intact_keys);
-            self.run_for(SETTLING_TIME)?;
+            for _ in 0..PENDING_SAMPLE_COUNT {
+                self.run_for(SETTLING_TIME / PENDING_SAMPLE_COUNT)?;
+                let pending_count = self.count_pending_keys();
+                require!(
+                    pending_count == 0 || !has_only_intact_keys,
+                    "R9",
+                    "{pending_count} keys are pending without a loss"
+                );
+            }
             let query = queries.borrow_mut().pop();
             require!(query.is_none(), "R9", "an intact key is examined: {query:?}");
             if has_only_intact_keys {
@@ -64,6 +74,11 @@ impl Simulation {
             self.wait_for_convergence()??;
         }
         Ok(())
+    }
+
+    fn count_pending_keys(&self) -> usize {
+        let get_status = |node_id| self.cluster.get_node(node_id).get_status();
+        self.list_running_nodes().iter().map(|node_id| get_status(node_id).recovery.pending).sum()
     }
 
     fn set_move_rate(&mut self, keys_per_second: u32) {

@@ -16,6 +16,7 @@ use keymend_sim::{AuditTiming, Cluster, ClusterOptions, KeySource};
 
 use crate::imports::{enroll_client, import_key, is_prepared, open_and_deal, wait_until_recovered};
 use crate::names::{build_creation, build_read, create_named_key, execute_operation};
+use crate::retirement::{can_retire, lose_new_holders};
 use crate::support::*;
 
 const WAITING_PERIOD_MS: u64 = 30_000;
@@ -283,6 +284,22 @@ fn holder_in_a_lifted_layout_does_not_object_to_a_restore() {
     cluster.wait_until("the lifted share is erased", |cluster| {
         list_shares(cluster, outsider, key_id).is_empty()
     });
+}
+
+/// L4, X3: the restored version supersedes the shares that the former holders have kept.
+#[test]
+fn restore_of_a_key_that_is_lost_during_its_move_permits_the_retirement() {
+    let (mut cluster, key, key_id, _) = start_with_key(5);
+    let mut source = prepare_restore(&mut cluster, &key);
+    lose_new_holders(&mut cluster, key_id, 2);
+    assert!(!can_retire(&cluster));
+    cluster.change_layout(&[], &[]);
+    source.import.layout = cluster.get_cluster_state().get_newest_layout().unwrap().get_id();
+    cluster.set_key_status(key_id, KeyStatus::Disabled);
+    cluster.approve_import(&source);
+    let arguments = open_and_deal(&mut cluster, &source);
+    import_key(&mut cluster, &arguments).unwrap();
+    cluster.wait_until("nothing blocks the retirement", can_retire);
 }
 
 /// X3, P9, V7

@@ -9,7 +9,7 @@ use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::{Alarm, KeyId, NodeId};
-use keymend_sim::{Cluster, ClusterOptions, Disk};
+use keymend_sim::{Cluster, ClusterOptions, Disk, Verdict};
 
 use crate::mixed_backups::{is_replaced, restore_disks, take_backups};
 use crate::names::{build_creation, build_read, create_named_key, execute_operation};
@@ -317,35 +317,100 @@ fn first_listing_has_a_key_that_was_restored_to_a_retired_layout_in_cells_of_twe
     });
 }
 
-/// The limit of K3 and T3: the backups know only a cell of 5, and cannot wait for one peer's changes for ever.
+/// Grows a cell of 5 to 11, and creates a key. Returns it, with the first nodes and their earlier backups.
+fn create_key_after_growth() -> (Cluster, KeyId, [NodeId; 5], Vec<(NodeId, Disk)>) {
+    let (mut cluster, _, _, original) = start_with_key(5);
+    cluster.run_for(SPREAD_TIME);
+    let backups = take_backups(&cluster, &original);
+    let added = [(); 6].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &[]);
+    cluster.wait_until("the key has moved", can_retire);
+    cluster.retire_old_layouts();
+    cluster.run_for(SPREAD_TIME);
+    let key_id = create_named_key(&mut cluster).record.key_id;
+    cluster.run_for(SPREAD_TIME);
+    (cluster, key_id, original, backups)
+}
+
+/// K3, T3: the backups know only a cell of 5, and no peer's changes arrive.
 #[test]
-fn restored_majority_of_an_earlier_cell_omits_a_key_until_it_has_merged() {
-    for restored_count in [2, 3] {
-        let (mut cluster, _, _, original) = start_with_key(5);
-        cluster.run_for(SPREAD_TIME);
-        let backups = take_backups(&cluster, &original);
-        let added = [(); 6].map(|()| cluster.add_node());
-        cluster.change_layout(&added, &[]);
-        cluster.wait_until("the key has moved", can_retire);
-        cluster.retire_old_layouts();
-        cluster.run_for(SPREAD_TIME);
-        let key_id = create_named_key(&mut cluster).record.key_id;
-        cluster.run_for(SPREAD_TIME);
+fn restored_majority_of_an_earlier_cell_omits_no_key() {
+    for restored_count in [2, 3, 4] {
+        let (mut cluster, key_id, original, backups) = create_key_after_growth();
         drop_messages(&mut cluster, |_, _, message| {
             matches!(message, Message::Link(LinkMessage::Changes { .. }))
         });
         restore_nodes(&mut cluster, &backups, &original[..restored_count]);
-        cluster.run_for(10 * SECOND);
-        assert_eq!(is_omitted(&mut cluster, original[0], key_id), restored_count == 3);
+        for _ in 0..120 {
+            cluster.run_for(SECOND / 2);
+            assert!(!is_omitted(&mut cluster, original[0], key_id), "{restored_count}");
+        }
         cluster.clear_frame_hook();
         cluster.run_for(2 * SECOND);
         assert_key_remembered(&mut cluster, original[0], key_id);
     }
 }
 
+/// K3: only nodes that the backups do not know have the layout. They connect late, and are slow.
+#[test]
+fn restored_earlier_cell_omits_no_key_while_the_added_nodes_connect() {
+    let (mut cluster, key_id, original, backups) = create_key_after_growth();
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Link(LinkMessage::Changes { .. }))
+    });
+    restore_nodes(&mut cluster, &backups, &original);
+    cluster.partition_nodes(&original);
+    for step in 0..100 {
+        if step == 10 {
+            cluster.heal_partitions();
+        }
+        cluster.run_for(SECOND / 10);
+        assert!(!is_omitted(&mut cluster, original[0], key_id), "step {step}");
+    }
+    cluster.clear_frame_hook();
+    cluster.run_for(2 * SECOND);
+    assert_key_remembered(&mut cluster, original[0], key_id);
+}
+
+/// These nodes see the same as in a cell of 5 that has never grown, and has 2 nodes down.
+#[test]
+#[should_panic(expected = "known issue: an isolated majority of an earlier cell omits a key")]
+fn isolated_majority_of_an_earlier_cell_omits_no_key() {
+    let (mut cluster, key_id, original, backups) = create_key_after_growth();
+    restore_nodes(&mut cluster, &backups, &original[..3]);
+    cluster.partition_nodes(&original[..3]);
+    cluster.run_for(10 * SECOND);
+    let has_omitted = is_omitted(&mut cluster, original[0], key_id);
+    cluster.heal_partitions();
+    cluster.run_for(10 * SECOND);
+    assert_key_remembered(&mut cluster, original[0], key_id);
+    assert!(!has_omitted, "known issue: an isolated majority of an earlier cell omits a key");
+}
+
+/// K3: 3 peers that have checked their catalogs outweigh the states that 2 others announce.
+#[test]
+fn announced_states_of_two_corrupt_peers_block_no_round_during_restarts() {
+    let (mut cluster, _, key_id, holders) = start_with_key(7);
+    cluster.set_frame_hook(move |sender, _, frame| {
+        if !holders[3..].contains(&sender) {
+            return Verdict::Deliver;
+        }
+        frame.state_tag ^= 1;
+        match frame.message {
+            Message::Link(LinkMessage::Changes { .. }) => Verdict::Drop,
+            _ => Verdict::Deliver,
+        }
+    });
+    for node_id in cluster.list_nodes().into_iter().filter(|id| !holders[3..].contains(id)) {
+        cluster.restart_node(node_id);
+        cluster.run_for(5 * SECOND);
+        assert!(!get_recovery(&cluster, node_id).is_catalog_unchecked, "node_id {node_id}");
+    }
+    cluster.get_key(holders[0], key_id).unwrap();
+}
+
 /// K4: a finished round stays valid after another node of its majority has merged.
 #[test]
-#[should_panic(expected = "known issue: 3 outdated holders deny an existing key")]
 fn restored_majority_of_an_earlier_cell_denies_no_key() {
     let (mut cluster, ..) = start_with_key(7);
     cluster.run_for(SPREAD_TIME);
@@ -383,7 +448,7 @@ fn restored_majority_of_an_earlier_cell_denies_no_key() {
     cluster.run_for(5 * SECOND);
     assert_key_remembered(&mut cluster, restored[0], key_id);
     assert!(!denials[1], "2 outdated holders deny an existing key");
-    assert!(!denials[0], "known issue: 3 outdated holders deny an existing key");
+    assert!(!denials[0], "3 outdated holders deny an existing key");
 }
 
 #[test]

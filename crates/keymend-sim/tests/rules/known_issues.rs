@@ -1,8 +1,7 @@
 //! The open bugs of `docs/known-issues.md`. Each test expects its failure.
 
-use keymend_protocol::api::{ErrorCode, Operation};
+use keymend_protocol::api::Operation;
 use keymend_protocol::message::Message;
-use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::Cluster;
 
 use crate::key_statuses::read_statuses;
@@ -26,25 +25,6 @@ fn drained_node_with_a_stalled_disk_permits_the_retirement() {
         has_retired,
         "known issue: a drained node with a stalled disk blocks the retirement: {blockers:?}"
     );
-}
-
-/// S7: each of the 3 running holders can compare its inventory with only 2 others.
-#[test]
-#[should_panic(expected = "known issue: an absent key is unavailable")]
-fn absent_key_is_not_found_after_a_restart_with_a_zone_down() {
-    let (mut cluster, _, key_id, holders) = start_with_key(12);
-    let absent_id = KeyId::new(key_id.get_seed(), [0; 24]);
-    let count_holders = |zone: &u32| holders.iter().filter(|holder| holder.0 % 3 == *zone).count();
-    let zone = (0..3).max_by_key(count_holders).unwrap();
-    let (stopped, running): (Vec<NodeId>, Vec<_>) =
-        cluster.list_nodes().iter().partition(|node_id| node_id.0 % 3 == zone);
-    stopped.iter().for_each(|node_id| cluster.crash_node(*node_id));
-    running.iter().for_each(|node_id| cluster.restart_node(*node_id));
-    cluster.run_for(30 * SECOND);
-    cluster.get_key(running[0], key_id).unwrap();
-    let code = get_error_code(cluster.get_key(running[0], absent_id)).unwrap();
-    assert!(code == ErrorCode::KeyNotFound || code.is_retryable(), "{code:?}");
-    assert_eq!(code, ErrorCode::KeyNotFound, "known issue: an absent key is unavailable");
 }
 
 /// K3: a replacement scans only after its round, which copies every row of the cell.

@@ -385,18 +385,13 @@ fn measure_link_outage_ms(seed: u64, accept_delay: Duration) -> usize {
     outage_ms
 }
 
-/// One end sees the links open together and selects by their seeds. The other selects the newer link.
+/// One end sees the links open together, and the other one after the other.
 #[test]
-#[should_panic(expected = "known issue: each end closes the link that the other keeps")]
 fn both_ends_keep_the_same_link_after_a_slow_handshake() {
     let measure_outages = |delay_ms| -> [_; 8] {
         let accept_delay = Duration::from_millis(delay_ms);
         std::array::from_fn(|seed| measure_link_outage_ms(seed as u64, accept_delay))
     };
     assert_eq!(measure_outages(900), [0; 8], "a handshake of under 1 s interrupts the link");
-    assert_eq!(
-        measure_outages(1100),
-        [0; 8],
-        "known issue: each end closes the link that the other keeps"
-    );
+    assert_eq!(measure_outages(1100), [0; 8], "each end closes the link that the other keeps");
 }

@@ -775,22 +775,19 @@ fn restore_of_a_whole_cell_of_five_undoes_a_refresh() {
     assert!(!is_replaced(&mut cluster, &outdated));
 }
 
-/// The limit of K3: 5 of the 6 nodes of each cell are restored, and the former holders are slow.
+/// S7: 5 of the 6 nodes of each cell are restored, and the former holders are slow.
 #[test]
-fn restored_majorities_omit_a_key_of_a_retired_layout_at_first() {
+fn restored_majorities_omit_no_key_of_a_retired_layout() {
     let (mut cluster, key_id) = restore_key_to_retired_layout();
     // Decides the race between the starts of the two cells.
     drop_messages(&mut cluster, |sender, recipient, message| {
         (sender.0 <= 6) != (recipient.0 <= 6) && matches!(message, Message::Reconcile(_))
     });
-    let key_ids = (0..1000).find_map(|attempt| {
-        if attempt == 200 {
-            cluster.clear_frame_hook();
-        }
-        cluster.run_for(SECOND / 100);
-        list_key_ids(&mut cluster)
-    });
-    assert_eq!(key_ids.unwrap(), []);
+    for attempt in 0..400 {
+        cluster.run_for(SECOND / 20);
+        let key_ids = list_key_ids(&mut cluster);
+        assert!(key_ids.is_none_or(|key_ids| key_ids == [key_id]), "attempt {attempt}");
+    }
     cluster.clear_frame_hook();
     cluster.run_for(10 * SECOND);
     assert_eq!(list_key_ids(&mut cluster), Some(vec![key_id]));

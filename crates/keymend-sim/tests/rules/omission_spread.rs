@@ -1,8 +1,11 @@
 //! T6, T14: which nodes learn of a change that a rotation has omitted.
 
+use std::time::Duration;
+
 use keymend_protocol::api::{ErrorCode, NodeState};
 use keymend_protocol::cluster::{Freeze, FreezeTarget, SignedChange};
-use keymend_protocol::{NodeId, StartQuorum};
+use keymend_protocol::key::CertifiedRecord;
+use keymend_protocol::{Alarm, NodeId, StartQuorum};
 use keymend_sim::{Cluster, ClusterOptions};
 
 use crate::commits::{approve_revocation, start_nodes, start_voting_cluster};
@@ -124,8 +127,8 @@ fn revocation_that_no_voter_of_a_rotation_has_spreads_only_through_an_operator()
     assert_eq!([1, 2, 3, 4, 5].map(|id| count_omissions(&cluster, id)), [1; 5]);
 }
 
-/// Lets a whole cell miss a revocation, and start in a partition. Returns whether it signs.
-fn can_returning_cell_sign(start_quorum: StartQuorum) -> bool {
+/// Lets a whole cell miss a revocation, and start in a partition.
+fn restart_cell_in_partition(start_quorum: StartQuorum) -> (Cluster, CertifiedRecord) {
     let options =
         ClusterOptions { node_count: 10, cell_count: 2, start_quorum, ..Default::default() };
     let mut cluster = Cluster::start(ClusterOptions { has_log: true, ..options });
@@ -137,23 +140,73 @@ fn can_returning_cell_sign(start_quorum: StartQuorum) -> bool {
     cluster.run_for(5 * SECOND);
     cluster.partition_nodes(&holders);
     holders.iter().for_each(|node_id| cluster.restart_node(*node_id));
-    cluster.run_for(10 * SECOND);
-    let can_sign = cluster.sign_with_key(holders[0], &key).is_ok();
+    (cluster, key)
+}
+
+/// Returns whether that cell signs while its partition lasts for `duration`, or directly afterwards.
+fn can_returning_cell_sign(start_quorum: StartQuorum, duration: Duration) -> bool {
+    let (mut cluster, key) = restart_cell_in_partition(start_quorum);
+    let entry_node = key.record.holders[0];
+    cluster.run_for(duration);
+    let can_sign = cluster.sign_with_key(entry_node, &key).is_ok();
     cluster.heal_partitions();
+    let can_sign = can_sign || cluster.sign_with_key(entry_node, &key).is_ok();
     cluster.run_for(20 * SECOND);
-    let code = get_error_code(cluster.sign_with_key(holders[0], &key));
+    let code = get_error_code(cluster.sign_with_key(entry_node, &key));
     assert_eq!(code, Some(ErrorCode::Unauthenticated));
     can_sign
 }
 
-/// A limit of the threat model: that run looks the same as one in which the other cells are down.
+fn has_start_alarm(cluster: &Cluster, node_id: NodeId) -> bool {
+    let mut alarms = cluster.list_alarms(node_id).into_iter();
+    alarms.any(|alarm| matches!(alarm, Alarm::StartedWithoutVoters { .. }))
+}
+
+/// That run looks the same as one in which the other cells are down, and this cell must sign (P4).
 #[test]
-fn returning_cell_in_a_partition_signs_for_a_revoked_client_by_default() {
-    assert!(can_returning_cell_sign(StartQuorum::Cell));
+#[should_panic(expected = "known issue: a cell that returns in a partition misses a revocation")]
+fn returning_cell_in_a_long_partition_does_not_sign_for_a_revoked_client_by_default() {
+    let can_sign = can_returning_cell_sign(StartQuorum::Cell, 10 * SECOND);
+    assert!(!can_sign, "known issue: a cell that returns in a partition misses a revocation");
+}
+
+/// T3
+#[test]
+fn returning_cell_catches_up_with_the_voters_after_a_short_partition() {
+    assert!(!can_returning_cell_sign(StartQuorum::Cell, SECOND));
+}
+
+/// T3, P4
+#[test]
+fn cell_that_starts_without_the_voters_serves_with_an_alarm() {
+    let (mut cluster, key) = restart_cell_in_partition(StartQuorum::Cell);
+    let holders = key.record.holders;
+    cluster.run_for(3 * SECOND);
+    assert!(holders.iter().all(|id| cluster.get_node(*id).get_state() == NodeState::Serving));
+    assert!(holders.iter().any(|node_id| has_start_alarm(&cluster, *node_id)));
+    cluster.restart_node(holders[0]);
+    cluster.run_for(SECOND / 4);
+    assert_eq!(cluster.get_node(holders[0]).get_state(), NodeState::Serving);
+}
+
+/// T3: the voters are in all cells, and a member's permanent links reach too few of them.
+#[test]
+fn restart_of_all_cells_is_not_delayed_by_the_voters() {
+    let options = ClusterOptions { node_count: 25, cell_count: 5, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    (0..20).for_each(|_| drop(cluster.create_key(keymend_crypto::Scheme::Ed25519)));
+    let node_ids = cluster.list_nodes();
+    node_ids.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    node_ids.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(SECOND * 7 / 10);
+    for node_id in node_ids {
+        assert_eq!(cluster.get_node(node_id).get_state(), NodeState::Serving, "node_id {node_id}");
+        assert!(!has_start_alarm(&cluster, node_id), "node_id {node_id}");
+    }
 }
 
 /// T3
 #[test]
 fn returning_cell_in_a_partition_does_not_sign_for_a_revoked_client() {
-    assert!(!can_returning_cell_sign(StartQuorum::Cluster));
+    assert!(!can_returning_cell_sign(StartQuorum::Cluster, 10 * SECOND));
 }

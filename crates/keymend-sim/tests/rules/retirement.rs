@@ -362,3 +362,33 @@ fn count_includes_a_version_from_the_start_of_its_write() {
         cluster.get_node(NodeId(5)).get_status().keys.held == 1
     });
 }
+
+/// Moves the key from the first 5 nodes to 5 new ones, of which 3 then lose their disks. `kept_count`
+/// former holders have yet to erase their shares.
+pub fn lose_new_holders(cluster: &mut Cluster, key_id: KeyId, kept_count: usize) {
+    let (old_holders, added) = (cluster.get_holders(key_id), add_nodes::<5>(cluster));
+    drop_messages(cluster, move |_, recipient, message| {
+        old_holders[..kept_count].contains(&recipient) && matches!(message, Message::Reconcile(_))
+    });
+    cluster.change_layout(&added, &old_holders);
+    cluster.run_for(8 * SECOND);
+    added[..3].iter().for_each(|node_id| cluster.destroy_node(*node_id));
+    cluster.clear_frame_hook();
+    added[..3].iter().for_each(|node_id| cluster.replace_node(*node_id));
+    cluster.run_for(60 * SECOND);
+}
+
+/// V1, L4: with one salvaged share, 2 old shares restore the key, so only the operators give them up.
+#[test]
+fn old_shares_of_a_key_that_is_lost_during_its_move_block_the_retirement_until_its_destruction() {
+    for kept_count in 1..=3 {
+        let (mut cluster, _, key_id, _) = start_with_key(5);
+        lose_new_holders(&mut cluster, key_id, kept_count);
+        let blockers = list_blockers(&cluster);
+        assert_eq!(blockers.len(), kept_count % 3, "3 old shares must repeat the move");
+        assert!(blockers.iter().all(|text| text.contains("unrecoverable")), "{blockers:?}");
+        cluster.schedule_destruction(key_id);
+        cluster.set_key_status(key_id, KeyStatus::Destroyed);
+        cluster.wait_until("nothing blocks the retirement", can_retire);
+    }
+}

@@ -2,6 +2,7 @@
 
 use keymend_protocol::api::{ErrorCode, KeyPresence, NodeState, Operation};
 use keymend_protocol::cluster::{KeyStatus, Record, StateConfirmation};
+use keymend_protocol::key::KeyName;
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
@@ -10,6 +11,7 @@ use keymend_protocol::settle::Step;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions};
 
+use crate::mixed_backups::take_backups;
 use crate::support::*;
 
 fn get_state(cluster: &Cluster, node_id: NodeId) -> NodeState {
@@ -328,4 +330,87 @@ fn starting_holders_in_a_minority_erase_no_destroyed_key() {
     for holder in holders {
         assert_eq!(list_shares(&cluster, holder, key_id).len(), 1, "node_id {holder}");
     }
+}
+
+/// S7: each of the 3 running holders can compare its inventory with only 2 others.
+#[test]
+fn absent_key_is_not_found_after_a_restart_with_a_zone_down() {
+    let (mut cluster, _, key_id, holders) = start_with_key(12);
+    let absent_id = KeyId::new(key_id.get_seed(), [0; 24]);
+    let count_holders = |zone: &u32| holders.iter().filter(|holder| holder.0 % 3 == *zone).count();
+    let zone = (0..3).max_by_key(count_holders).unwrap();
+    let (stopped, running): (Vec<NodeId>, Vec<_>) =
+        cluster.list_nodes().iter().partition(|node_id| node_id.0 % 3 == zone);
+    stopped.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    running.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(30 * SECOND);
+    cluster.get_key(running[0], key_id).unwrap();
+    let code = get_error_code(cluster.get_key(running[0], absent_id)).unwrap();
+    assert_eq!(code, ErrorCode::KeyNotFound);
+}
+
+/// S7, K3: the only nodes with the key's row are no holders, and the holders with its shares are down.
+#[test]
+fn three_restored_holders_deny_no_key_beside_two_stopped_ones() {
+    for node_count in [5, 6, 9, 12] {
+        let mut cluster = Cluster::with_node_count(node_count);
+        let backups = take_backups(&cluster, &cluster.list_nodes());
+        let key = cluster.create_key(keymend_crypto::Scheme::Ed25519).record;
+        let (restored, stopped) = key.holders.split_at(3);
+        stopped.iter().for_each(|node_id| cluster.crash_node(*node_id));
+        for (node_id, disk) in backups.iter().filter(|(id, _)| restored.contains(id)) {
+            cluster.restore_disk(*node_id, disk);
+        }
+        for _ in 0..40 {
+            cluster.run_for(SECOND / 2);
+            let code = get_error_code(cluster.get_key(restored[0], key.key_id));
+            assert_ne!(code, Some(ErrorCode::KeyNotFound), "node_count {node_count}");
+        }
+    }
+}
+
+/// Returns a name whose present holders are none of the `stopped` nodes, with those holders.
+fn find_name_without(cluster: &Cluster, stopped: &[NodeId]) -> (Operation, [NodeId; 5]) {
+    let namespace = "default".parse().unwrap();
+    let layout = cluster.get_cluster_state().get_newest_layout().unwrap();
+    let reads = (0..).map(|index| {
+        let name: KeyName = format!("name-{index}").parse().unwrap();
+        let holders = layout.select_holders(name.derive_seed(namespace));
+        (Operation::GetNamedKey { namespace, name }, holders)
+    });
+    reads.into_iter().find(|(_, holders)| !holders.iter().any(|id| stopped.contains(id))).unwrap()
+}
+
+/// K5, S7: `get_or_create_key` creates a name only after `key_not_found`.
+#[test]
+fn stopped_former_holders_block_no_new_name_unless_its_holders_are_restored() {
+    let (mut cluster, _, _, original) = start_with_key(5);
+    let added = [(); 7].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &[]);
+    let stopped = &original[..3];
+    let (read, holders) = find_name_without(&cluster, stopped);
+    cluster.wait_until("the key has moved", crate::retirement::can_retire);
+    let backups = take_backups(&cluster, &holders);
+    cluster.retire_old_layouts();
+    cluster.run_for(5 * SECOND);
+    stopped.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    let read_name = |cluster: &mut Cluster| {
+        cluster.run_for(10 * SECOND);
+        holders.map(|holder| {
+            let request = cluster.create_request(read.clone());
+            get_error_code(cluster.execute_key_request(holder, request))
+        })
+    };
+    assert_eq!(read_name(&mut cluster), [Some(ErrorCode::KeyNotFound); 5]);
+    backups.iter().for_each(|(node_id, disk)| cluster.restore_disk(*node_id, disk));
+    assert_eq!(read_name(&mut cluster), [Some(ErrorCode::Unavailable); 5]);
+    // A current cluster file hides no restore.
+    for (node_id, mut disk) in backups {
+        let mut file_changes = cluster.list_changes();
+        let stored_changes = std::mem::replace(&mut disk.changes, file_changes.clone());
+        file_changes.retain(|change| !stored_changes.contains(change));
+        cluster.restore_disk(node_id, &disk);
+        cluster.with_node(node_id, |node| node.record_file_changes(&file_changes));
+    }
+    assert_eq!(read_name(&mut cluster), [Some(ErrorCode::Unavailable); 5]);
 }

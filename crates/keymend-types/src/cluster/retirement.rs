@@ -101,17 +101,21 @@ impl ClusterState {
                     || awaits_only_lost_nodes);
             status.keys.awaiting_move.filter(|count| *count > 0 || is_current)
         };
+        // V1: a former holder keeps its share of a lost key, since a salvage can need it.
+        let loss_hint = match statuses.values().any(|status| status.recovery.unrecoverable > 0) {
+            true => "; an unrecoverable key stays until it is salvaged, restored or destroyed",
+            false => "",
+        };
         let list_cell_blockers = |cell: &Cell| {
             let mut blockers = Vec::new();
             let mut unconfirmed = Vec::new();
             for member in &cell.members {
                 match get_remaining_count(member.node_id) {
                     Some(0) => {}
-                    Some(count) => blockers.push(describe_remaining_keys(
-                        self,
-                        &statuses[&member.node_id],
-                        count,
-                    )),
+                    Some(count) => blockers.push(
+                        describe_remaining_keys(self, &statuses[&member.node_id], count)
+                            + loss_hint,
+                    ),
                     None if lost_nodes.contains(&member.node_id)
                         && !statuses.contains_key(&member.node_id) => {}
                     None => unconfirmed.push(member),
