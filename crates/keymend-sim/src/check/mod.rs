@@ -214,6 +214,10 @@ impl Checker {
                         return Ok(());
                     }
                     Alarm::LogFork { .. } if self.mistakes.may_fork => return Ok(()),
+                    // T3: this alarm blames nobody. In a single cell, its majority is that of the voters.
+                    Alarm::StartedWithoutVoters { .. } if has_several_cells(cluster, node_id) => {
+                        return Ok(());
+                    }
                     Alarm::DuplicateIncarnation { node_id }
                         if self.duplicated.contains(*node_id) =>
                     {
@@ -318,4 +322,11 @@ pub(crate) fn is_approved(cluster: &Cluster, node_id: NodeId) -> bool {
 fn has_complete_recovery(cluster: &Cluster, node_id: NodeId) -> bool {
     is_approved(cluster, node_id)
         && cluster.find_node(node_id).is_some_and(|node| node.get_status().recovery.is_complete)
+}
+
+fn has_several_cells(cluster: &Cluster, node_id: NodeId) -> bool {
+    let state = cluster
+        .find_node(node_id)
+        .map_or(cluster.get_cluster_state(), |node| node.get_cluster_state());
+    state.get_active_layouts().any(|placement| placement.get_layout().cells.len() > 1)
 }
