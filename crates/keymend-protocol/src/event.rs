@@ -48,6 +48,8 @@ pub(crate) enum Event {
     RowsFound(Vec<crate::catalog::Row>),
     /// K1: the version that clients have requested has settled, so only its row delays their answers.
     RequestSettled(Box<crate::catalog::SettledRequest>),
+    /// K3: the catalog's rows in the range of a page, unless it cannot supply them all.
+    RowsListed { listing_id: u64, rows: Option<Vec<crate::catalog::Row>> },
     /// K3: the catalog's round has begun or finished.
     CatalogRoundChanged,
     /// V3: it is this node's turn to advance a version.

@@ -577,6 +577,9 @@ impl Node {
             Event::RowsFound(rows) => {
                 rows.into_iter().for_each(|row| reconciler.check_row(context, row))
             }
+            Event::RowsListed { listing_id, rows } => {
+                self.listings.merge_rows(context, listing_id, rows)
+            }
             Event::CatalogRoundChanged => self.health.announce_condition(context, reconciler),
             Event::KeyStateChanged(key_id) => {
                 if let Some(lost) = reconciler.find_lost_record(&key_id)

@@ -95,8 +95,12 @@ impl Filter {
 
     /// Returns whether the key is in the namespace and the cell, and after the cursor.
     pub fn is_match(&self, KeyRecord { key_id, descriptor, .. }: &KeyRecord) -> bool {
-        self.namespace.is_none_or(|namespace| namespace == descriptor.namespace)
-            && self.is_in_range(key_id)
+        self.is_selected(key_id, descriptor.namespace)
+    }
+
+    /// Like [`Self::is_match`], for a key of `namespace`.
+    pub fn is_selected(&self, key_id: &KeyId, namespace: Namespace) -> bool {
+        self.namespace.is_none_or(|selected| selected == namespace) && self.is_in_range(key_id)
     }
 
     /// Returns whether `key_id` is in the cell, and after the cursor.

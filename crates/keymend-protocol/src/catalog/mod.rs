@@ -18,6 +18,7 @@ mod table;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,6 +54,8 @@ const MAX_MESSAGE_BYTES: usize = 128 * 1024;
 const MAX_ANSWER_ROWS: usize = 5 * MAX_MESSAGE_ROWS;
 /// The first link format that has replications and large pages.
 const MIN_LINK_FORMAT: u8 = 8;
+/// S6: a scan covers 4,096 of a node's keys, so this suffices for the page of a cell of 64 nodes.
+const MAX_LISTED_ROWS: usize = 1 << 16;
 /// Bounds the rows that wait for a stalled disk. A scan and a pass find those that are dropped.
 const MAX_UNWRITTEN_ROWS: usize = 1 << 16;
 /// Bounds [`CatalogRound::undetermined`]. Beyond it, the round's pass starts again.
@@ -153,6 +156,8 @@ pub(crate) enum CatalogResult {
     Decided(u64, Page, PageDecision, usize),
     Replicated(BatchResult),
     HandoverScanned(Option<HandoverSlice>),
+    /// With the ID of the listing that has requested them.
+    Listed(u64, Option<Vec<Row>>),
 }
 
 #[derive(Default)]
@@ -309,6 +314,9 @@ impl Catalog {
             }
             CatalogResult::Replicated(result) => self.replication.finish_batch(context, result),
             CatalogResult::HandoverScanned(slice) => self.handover.finish_slice(context, slice),
+            CatalogResult::Listed(listing_id, rows) => {
+                context.emit_event(Event::RowsListed { listing_id, rows })
+            }
         }
     }
 
@@ -485,6 +493,14 @@ impl Catalog {
             CatalogResult::Answers(sender, answers.collect())
         });
     }
+}
+
+/// Emits [`Event::RowsListed`] with the rows in `range`, or with none if those are too many or unreadable.
+pub(crate) fn list_rows(context: &mut Context, listing_id: u64, range: RangeInclusive<KeyId>) {
+    start_table_job(context, move |mut table| {
+        let rows = table.read_rows(range, MAX_LISTED_ROWS + 1);
+        CatalogResult::Listed(listing_id, rows.filter(|rows| rows.len() <= MAX_LISTED_ROWS))
+    });
 }
 
 /// Returns whether the link to `node_id` has a format below [`MIN_LINK_FORMAT`].

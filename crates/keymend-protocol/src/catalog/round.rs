@@ -37,7 +37,12 @@ impl Context {
 
     /// Like [`Self::may_have_undiscovered_row`], for any seed.
     pub(crate) fn may_have_undiscovered_rows(&self) -> bool {
-        !self.has_checked_catalog() || !self.catalog.undetermined.is_empty()
+        !self.has_checked_catalog() || self.has_undetermined_rows()
+    }
+
+    /// Returns whether some nodes report a row of this node's keys that no majority lacks.
+    pub(crate) fn has_undetermined_rows(&self) -> bool {
+        !self.catalog.undetermined.is_empty()
     }
 
     /// L2: returns whether a creation with `seed` is refused by some honest holder if it has a row.

@@ -84,6 +84,10 @@ impl Candidates {
         unverified
     }
 
+    pub(super) fn contains_genuine(&self, key_id: &KeyId) -> bool {
+        self.0.get(key_id).is_some_and(|candidates| candidates.iter().any(Candidate::is_genuine))
+    }
+
     /// Records that the signatures of `key` are valid.
     pub(super) fn mark_verified(&mut self, key: &CertifiedRecord) {
         for candidate in self.0.get_mut(&key.record.key_id).into_iter().flatten() {

@@ -32,6 +32,7 @@ use self::scan::{may_be_restored, scan_keys};
 use crate::api::{
     ErrorCode, MAX_PAGE_SIZE, Operation, Request, RequestError, WaitList, WaitReason,
 };
+use crate::catalog::{self, Row};
 use crate::cluster::{Cell, ClusterState, LayoutId, count_placeable};
 use crate::conclusion::Conclusion;
 use crate::key::KeyDetails;
@@ -47,8 +48,8 @@ const CERTIFICATES_PER_JOB: usize = 8;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a page that is already complete waits for the remaining nodes.
 const GRACE_PERIOD: Duration = Duration::from_millis(50);
-/// The first link format that has [`ListMessage::OutdatedScanResponse`].
-const MIN_OUTDATED_SCAN_FORMAT: u8 = 8;
+/// The first link format that has [`ListMessage::OutdatedScanResponse`] and its successor.
+const MIN_QUALIFIED_SCAN_FORMAT: u8 = 8;
 
 /// A message of a listing, or of a poll for statuses.
 #[derive(Debug, Serialize, Deserialize)]
@@ -97,6 +98,14 @@ pub enum ListMessage {
         /// As in `ScanResponse`.
         may_be_restored: bool,
     },
+    /// Replaces `ScanResponse` if the sender has all its shares, but has not finished its round (K3).
+    /// From link format 8.
+    UncheckedScanResponse {
+        /// Echoes the request.
+        listing_id: u64,
+        /// Counts only if it has every key of the entry node's catalog.
+        scan: Scan,
+    },
 }
 
 impl ListMessage {
@@ -134,6 +143,12 @@ struct Listing {
     partial_scans: BTreeMap<NodeId, Vec<KeyId>>,
     /// Whether a node has reported `may_be_restored`.
     has_restored_node: bool,
+    /// The nodes that have sent an `UncheckedScanResponse`.
+    unchecked: BTreeSet<NodeId>,
+    /// K3: whether the page rests on those, so that it needs every key of this node's catalog.
+    counts_unchecked_scans: bool,
+    /// The keys that the catalog has in the range of such a page, in ascending order.
+    catalogued_key_ids: Vec<KeyId>,
     /// The nodes that have sent an `OutdatedScanResponse`.
     outdated: BTreeSet<NodeId>,
     /// S7: whether those could be 3 holders, so that the page also needs the cells of the retired layouts.
@@ -250,7 +265,23 @@ impl Listing {
             self.partial_scans.clear();
         }
         // S7: a node that was restored with it may lack only keys of the silent one, and notice nothing.
-        frontier.or_else(|| self.find_frontier(context, true).filter(|_| !self.has_restored_node))
+        let frontier = frontier
+            .or_else(|| self.find_frontier(context, true).filter(|_| !self.has_restored_node));
+        if frontier.is_some() || self.has_restored_node || !self.has_all_rows(context) {
+            return frontier;
+        }
+        self.counts_unchecked_scans = true;
+        let frontier = self.find_frontier(context, false);
+        self.partial_scans.clear();
+        frontier
+    }
+
+    /// K3: returns whether this node's catalog has been compared with each cell of the page.
+    fn has_all_rows(&self, context: &Context) -> bool {
+        let is_member =
+            |cell: &&Cell| cell.members.iter().any(|member| member.node_id == context.id);
+        !context.may_have_undiscovered_rows()
+            && self.filter.find_source_cells(&context.cluster).iter().all(is_member)
     }
 
     /// Returns the highest frontier up to which at least 3 holders of every key have reported.
@@ -274,6 +305,7 @@ impl Listing {
         let is_covered = |frontier: &Frontier| {
             let is_lagging = |node_id: &NodeId| {
                 self.frontiers.get(node_id) < Some(frontier)
+                    || (!self.counts_unchecked_scans && self.unchecked.contains(node_id))
                     || (!counts_partial_scans && self.partial_scans.contains_key(node_id))
             };
             let may_hide_share = |id: &NodeId| is_lagging(id) && !cluster.is_removed(*id);
@@ -314,13 +346,25 @@ impl Listings {
         match message {
             ListMessage::ScanRequest { listing_id, request, cursor, max_key_count } => {
                 let scan = scan_keys(context, reconciler, &request, cursor, max_key_count);
-                let may_be_restored = may_be_restored(context, reconciler, scan.as_ref());
-                let format = context.links.get_format(sender);
-                let response = match context.has_missed_retirement()
-                    && format.is_none_or(|format| format >= MIN_OUTDATED_SCAN_FORMAT)
-                {
-                    true => ListMessage::OutdatedScanResponse { listing_id, scan, may_be_restored },
-                    false => ListMessage::ScanResponse { listing_id, scan, may_be_restored },
+                let checked_scan = scan.as_ref().filter(|_| context.has_checked_catalog());
+                let may_be_restored = may_be_restored(context, reconciler, checked_scan);
+                let has_format = (context.links.get_format(sender))
+                    .is_none_or(|format| format >= MIN_QUALIFIED_SCAN_FORMAT);
+                let response = match scan {
+                    Some(scan) if !context.has_checked_catalog() => {
+                        match has_format && !scan.is_partial && !may_be_restored {
+                            true => ListMessage::UncheckedScanResponse { listing_id, scan },
+                            false => ListMessage::ScanResponse {
+                                listing_id,
+                                scan: None,
+                                may_be_restored,
+                            },
+                        }
+                    }
+                    _ if has_format && context.has_missed_retirement() => {
+                        ListMessage::OutdatedScanResponse { listing_id, scan, may_be_restored }
+                    }
+                    _ => ListMessage::ScanResponse { listing_id, scan, may_be_restored },
                 };
                 context.send_message(sender, response);
             }
@@ -332,6 +376,15 @@ impl Listings {
                     listing.record_outdated_node(context, listing_id, sender);
                 }
                 self.merge_scan(context, sender, listing_id, scan, may_be_restored);
+            }
+            ListMessage::UncheckedScanResponse { listing_id, mut scan } => {
+                if let Some(listing) = self.open.get_mut(&listing_id)
+                    && listing.awaited.contains(&sender)
+                {
+                    listing.unchecked.insert(sender);
+                }
+                scan.may_have_undiscovered_keys = true;
+                self.merge_scan(context, sender, listing_id, Some(scan), false);
             }
             ListMessage::HoldingRequest { poll_id, key_ids } => {
                 let holdings = (key_ids.into_iter().take(MAX_PAGE_SIZE as usize))
@@ -383,6 +436,9 @@ impl Listings {
             uninformed: BTreeSet::new(),
             partial_scans: BTreeMap::new(),
             has_restored_node: false,
+            unchecked: BTreeSet::new(),
+            counts_unchecked_scans: false,
+            catalogued_key_ids: Vec::new(),
             outdated: BTreeSet::new(),
             includes_former_cells: false,
             candidates: Candidates::default(),
@@ -440,11 +496,17 @@ impl Listings {
             return self.answer_listing(context, listing_id, None);
         };
         let unverified = listing.candidates.list_unverified(frontier, listing.limit);
-        if unverified.is_empty() {
+        let job_count = unverified.len().div_ceil(CERTIFICATES_PER_JOB)
+            + usize::from(listing.counts_unchecked_scans);
+        if job_count == 0 {
             return self.answer_listing(context, listing_id, Some(frontier));
         }
-        let job_count = unverified.len().div_ceil(CERTIFICATES_PER_JOB);
         listing.phase = Phase::Verifying { frontier, job_count };
+        if listing.counts_unchecked_scans {
+            let last = if let Frontier::Key(key_id) = frontier { key_id } else { KeyId::MAX };
+            let range = listing.cursor.after.unwrap_or(KeyId::MIN)..=last;
+            catalog::list_rows(context, listing_id, range);
+        }
         for chunk in unverified.chunks(CERTIFICATES_PER_JOB) {
             let checks: Vec<_> = (chunk.iter())
                 .map(|report| (report.clone(), context.prepare_certificate_check(&report.key)))
@@ -464,7 +526,6 @@ impl Listings {
         CheckedKeys { listing_id, results }: CheckedKeys,
     ) {
         let Some(listing) = self.open.get_mut(&listing_id) else { return };
-        let Phase::Verifying { frontier, ref mut job_count } = listing.phase else { return };
         let mut forgers = BTreeSet::new();
         for (report, is_valid) in results {
             if is_valid {
@@ -473,12 +534,38 @@ impl Listings {
                 forgers.insert(report.sender);
             }
         }
-        *job_count -= 1;
-        if *job_count == 0 {
-            self.answer_listing(context, listing_id, Some(frontier));
-        }
+        self.finish_job(context, listing_id);
         for node_id in forgers {
             context.report_misbehavior(node_id, "a scan has a key with an invalid certificate");
+        }
+    }
+
+    pub(crate) fn merge_rows(
+        &mut self,
+        context: &mut Context,
+        listing_id: u64,
+        rows: Option<Vec<Row>>,
+    ) {
+        let Some(listing) = self.open.get_mut(&listing_id) else { return };
+        let Some(rows) = rows else { return self.answer_listing(context, listing_id, None) };
+        let is_listed = |row: &Row| {
+            listing.filter.is_selected(&row.key_id, row.namespace)
+                && !context.cluster.is_key_destroyed(&row.key_id, listing.started_at_ms)
+        };
+        // With one key more than the limit, the page ends before it.
+        let rows = rows.into_iter().filter(is_listed).take(listing.limit + 1);
+        listing.catalogued_key_ids = rows.map(|row| row.key_id).collect();
+        self.finish_job(context, listing_id);
+    }
+
+    fn finish_job(&mut self, context: &mut Context, listing_id: u64) {
+        let Some(listing) = self.open.get_mut(&listing_id) else { return };
+        let Phase::Verifying { frontier, ref mut job_count } = listing.phase else { return };
+        *job_count -= 1;
+        if *job_count == 0 {
+            let mut key_ids = listing.catalogued_key_ids.iter();
+            let is_complete = key_ids.all(|key_id| listing.candidates.contains_genuine(key_id));
+            self.answer_listing(context, listing_id, is_complete.then_some(frontier));
         }
     }
 

@@ -12,7 +12,7 @@ use crate::reconcile::Reconciler;
 use crate::{Context, KeyId, health};
 
 /// The matching keys of one node, from the cursor to `frontier`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scan {
     /// In ascending order of their IDs.
     pub keys: Vec<KeyDetails>,
@@ -43,6 +43,11 @@ pub(super) fn may_be_restored(
             || reconciler.may_have_undiscovered_keys(context))
 }
 
+/// K3: returns whether only its round separates this node from a scan, so another catalog can stand in.
+fn can_scan_unchecked(context: &Context) -> bool {
+    !context.may_have_outdated_state() && !context.has_missed_retirement()
+}
+
 /// Returns `None` if this node refuses `request`, or may lack a key that it cannot name.
 pub(super) fn scan_keys(
     context: &mut Context,
@@ -58,7 +63,7 @@ pub(super) fn scan_keys(
     let is_partial = !health::has_settled_shares(context, reconciler);
     let can_name_missing_keys = reconciler.can_name_missing_keys(context);
     if (is_partial && !can_name_missing_keys)
-        || !context.has_checked_catalog()
+        || (!context.has_checked_catalog() && !can_scan_unchecked(context))
         || !context.can_conclude(Conclusion::NoOtherVersion)
     {
         return None;
@@ -68,7 +73,7 @@ pub(super) fn scan_keys(
         unresolved_key_ids: Vec::new(),
         frontier: Frontier::End,
         may_have_undiscovered_keys: reconciler.may_have_undiscovered_keys(context)
-            || context.may_have_undiscovered_rows(),
+            || context.has_undetermined_rows(),
         is_partial,
     };
     let start = cursor.after.map_or(Bound::Unbounded, Bound::Excluded);

@@ -2,6 +2,7 @@
 
 use super::{Requester, Routes, RoutingResult, find_key_by_seed, find_used_key};
 use crate::api::{ErrorCode, InspectFilter, Operation, Request, RequestError};
+use crate::deal::get_key_range;
 use crate::event::Event;
 use crate::health::is_key_unrecoverable;
 use crate::key::{CertifiedRecord, HeldVersion};
@@ -59,7 +60,8 @@ pub(crate) fn select_handler(
         Operation::ListKeys { .. } => return Handler::Listing,
         Operation::CreateKey { namespace, .. } | Operation::CreateNamedKey { namespace, .. } => {
             (can_coordinate_creation(context, reconciler, request)
-                && !has_forwarding_record(context, request))
+                && !has_forwarding_record(context, request)
+                && !is_reserved_in_older_layout(context, request))
             .then_some(Service::Dealing(*namespace))
         }
         Operation::ImportKey(arguments) => can_coordinate_creation(context, reconciler, request)
@@ -125,6 +127,21 @@ fn has_forwarding_record(context: &Context, request: &Request) -> bool {
     let key_id = seed.and_then(|seed| context.keys.find_by_seed(seed, None));
     let entry = key_id.and_then(|key_id| context.keys.get_entry(&key_id));
     entry.is_some_and(|entry| entry.successor.is_some() && entry.versions.is_empty())
+}
+
+/// L2: returns whether only a status tells this node of the key of `request`, which permits its use.
+/// The holders in an older layout know whether that key is lost.
+fn is_reserved_in_older_layout(context: &Context, request: &Request) -> bool {
+    let Some(seed) = request.get_placement_seed() else { return false };
+    let mut key_ids = context.cluster.list_reserved_keys(get_key_range(seed));
+    key_ids.next().is_some_and(|key_id| {
+        context.keys.get_latest(&key_id).is_none()
+            && context.check_key_status(&Operation::GetKey(key_id)).is_ok()
+            && !context
+                .cluster
+                .get_active_layouts()
+                .all(|layout| layout.is_holder(seed, context.id))
+    })
 }
 
 impl Routes {

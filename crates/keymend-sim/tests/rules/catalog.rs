@@ -6,11 +6,13 @@ use keymend_protocol::catalog::{CatalogMessage, CatalogTable, Row};
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::key::{CertifiedRecord, KeyRecord};
 use keymend_protocol::link::LinkMessage;
+use keymend_protocol::list::ListMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::{Alarm, KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Disk, Verdict};
 
+use crate::key_statuses::read_statuses;
 use crate::mixed_backups::{is_replaced, restore_disks, take_backups};
 use crate::names::{build_creation, build_read, create_named_key, execute_operation};
 use crate::regressions::swap_cells;
@@ -554,4 +556,55 @@ fn later_backups_of_three_holders_bring_a_key_without_shares_back() {
     });
     assert_eq!(create_name(&mut cluster, NodeId(1)), Ok(key.key_id));
     assert_eq!(cluster.find_row(NodeId(1), key.key_id), Some(Row::from_record(&key)));
+}
+
+/// K3: the entry node's catalog stands in for those of the replacements.
+#[test]
+fn listing_succeeds_while_three_rebuilt_nodes_copy_the_catalog() {
+    let (mut cluster, _, _, [replaced @ .., _, entry_node]) = start_with_key(12);
+    cluster.run_for(5 * SECOND);
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        replaced.contains(&recipient) && matches!(message, Message::Catalog(_))
+    });
+    for node_id in replaced {
+        cluster.replace_node(node_id);
+        cluster.run_for(10 * SECOND);
+        assert!(get_recovery(&cluster, node_id).is_complete);
+    }
+    let listing = Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 100 };
+    assert_eq!(read_statuses(&mut cluster, entry_node, listing).unwrap().len(), 1);
+}
+
+/// K3: 3 holders are restored and have no round yet, and the other 2 are corrupt and hide the key.
+#[test]
+fn scans_of_nodes_without_a_round_omit_no_key() {
+    let (mut cluster, key, backups) = start_with_spread_key();
+    let [restored @ .., first, second] = key.holders;
+    let corrupt = [first, second];
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        key.holders.contains(&recipient) && matches!(message, Message::Catalog(_))
+    });
+    restore_nodes(&mut cluster, &backups, &key.holders);
+    cluster.run_for(10 * SECOND);
+    cluster.set_frame_hook(move |sender, recipient, frame| {
+        if let Message::List(ListMessage::UncheckedScanResponse { listing_id, scan }) =
+            &mut frame.message
+            && corrupt.contains(&sender)
+        {
+            let (listing_id, scan) = (*listing_id, Some(scan.clone()));
+            frame.message =
+                ListMessage::ScanResponse { listing_id, scan, may_be_restored: false }.into();
+        }
+        match frame.message {
+            Message::Catalog(_)
+                if restored.contains(&recipient) || corrupt.contains(&recipient) =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Deliver,
+        }
+    });
+    for node_id in cluster.list_nodes() {
+        assert!(!is_omitted(&mut cluster, node_id, key.key_id), "node_id {node_id}");
+    }
 }

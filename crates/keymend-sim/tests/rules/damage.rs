@@ -2,7 +2,7 @@
 
 use keymend_protocol::cluster::KeyStatus;
 use keymend_protocol::{KeyId, NodeId};
-use keymend_sim::Cluster;
+use keymend_sim::{Cluster, ClusterOptions};
 
 use crate::support::*;
 
@@ -140,4 +140,21 @@ fn forwarding_record_alone_does_not_make_damage_erasable() {
         cluster.run_for(5 * SECOND);
         assert_eq!(query_damage(&mut cluster, former, key_id), blank_count == 0);
     }
+}
+
+/// T7: the erasure needs the heartbeats of holders with which this node has no permanent link.
+#[test]
+fn damage_of_a_destroyed_key_of_another_cell_is_erasable() {
+    let options = ClusterOptions { node_count: 10, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let key = cluster.create_key(keymend_crypto::Scheme::Ed25519).record;
+    let outsider = find_outsider(&cluster, &key.holders);
+    cluster.schedule_destruction(key.key_id);
+    cluster.set_key_status(key.key_id, KeyStatus::Destroyed);
+    cluster.run_for(10 * SECOND);
+    cluster.crash_node(key.holders[4]);
+    cluster.restart_node(outsider);
+    assert!(!(0..10).any(|_| query_damage(&mut cluster, outsider, key.key_id)));
+    cluster.restart_node(key.holders[4]);
+    assert!((0..10).any(|_| query_damage(&mut cluster, outsider, key.key_id)));
 }

@@ -331,6 +331,21 @@ fn creation_request_of_a_lost_key_is_final_after_a_layout_change() {
     }
 }
 
+/// L2: the status reserves the seed on the new holders, which have nothing of the key.
+#[test]
+fn creation_request_of_a_lost_key_with_a_status_is_final_after_a_layout_change() {
+    let (mut cluster, key_id, holders) = start_with_lost_key();
+    cluster.set_key_status(key_id, KeyStatus::Disabled);
+    cluster.set_key_status(key_id, KeyStatus::Enabled);
+    let added = [(); 4].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &holders[..2]);
+    cluster.run_for(10 * SECOND);
+    for node_id in cluster.list_nodes() {
+        let result = read_statuses(&mut cluster, node_id, build_creation(Scheme::Ed25519));
+        assert_eq!(result, Err(ErrorCode::KeyUnrecoverable), "node_id {node_id}");
+    }
+}
+
 /// L4: the newest layout selects a node that has only a forwarding record of the key.
 #[test]
 fn creation_request_of_a_lost_key_is_final_beside_a_forwarding_record() {

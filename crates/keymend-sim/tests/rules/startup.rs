@@ -353,7 +353,8 @@ fn absent_key_is_not_found_after_a_restart_with_a_zone_down() {
 #[test]
 fn three_restored_holders_deny_no_key_beside_two_stopped_ones() {
     for node_count in [5, 6, 9, 12] {
-        let mut cluster = Cluster::with_node_count(node_count);
+        let (mut cluster, ..) = start_with_key(node_count);
+        cluster.run_for(5 * SECOND);
         let backups = take_backups(&cluster, &cluster.list_nodes());
         let key = cluster.create_key(keymend_crypto::Scheme::Ed25519).record;
         let (restored, stopped) = key.holders.split_at(3);
