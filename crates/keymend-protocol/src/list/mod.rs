@@ -260,18 +260,15 @@ impl Listing {
 
     /// Returns the end of the page. Afterwards, `partial_scans` has only the scans that it rests on.
     fn select_frontier(&mut self, context: &Context) -> Option<Frontier> {
-        let frontier = self.find_frontier(context, false);
-        if frontier.is_some() {
-            self.partial_scans.clear();
-        }
+        let mut frontier = self.find_frontier(context, false);
         // S7: a node that was restored with it may lack only keys of the silent one, and notice nothing.
-        let frontier = frontier
-            .or_else(|| self.find_frontier(context, true).filter(|_| !self.has_restored_node));
-        if frontier.is_some() || self.has_restored_node || !self.has_all_rows(context) {
-            return frontier;
+        if frontier.is_none() && !self.has_restored_node {
+            if let Some(frontier) = self.find_frontier(context, true) {
+                return Some(frontier);
+            }
+            self.counts_unchecked_scans = self.has_all_rows(context);
+            frontier = self.find_frontier(context, false);
         }
-        self.counts_unchecked_scans = true;
-        let frontier = self.find_frontier(context, false);
         self.partial_scans.clear();
         frontier
     }
