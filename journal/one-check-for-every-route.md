@@ -39,7 +39,7 @@ A restriction is in the state against which a lock is checked, so it outdates th
 
 **Why the log does not fork.** A withheld entry stays in one file. The voters keep their lock on it, so no sibling is committed unless the quorum signs `OverrideLock`. After that, commands withhold the entry for good.
 If a node is started with that file anyway, or the entry's command was only paused and now delivers it, the log does fork. The fork merges and raises an alarm, and a cancellation still outranks its destruction.
-So a direct cancellation adds `OverrideLock` only for a lock that destroys one of its own keys, where the key is worth the alarm. A proposal names each reported lock to its approvers.
+So a direct cancellation [first disables its keys](bugs/cancellation-forked-the-log.md), and adds `OverrideLock` only for a lock that destroys one of them together with another key. A proposal names each reported lock to its approvers.
 
 **Why an inspection can be reused.** An inspection shows which holders lack which shares. It stays an upper bound of that while no node loses a share. It is kept across a new status query only if the cluster state and
 the answering nodes are the same, and each node:
@@ -71,9 +71,8 @@ Consecutive queries are compared, so the condition covers any age. A loss that i
 
 ## What stays open
 
-While a lost entry is withheld, a later rotation needs a retired operator's key and must be unexpired, and so must a policy without a certificate. The new operators' revocations wait with that rotation.
-The operator must remove the cause or start the nodes with the file. Lost entries that are delivered after a new commit fork the log.
+Lost entries that are delivered after a new commit fork the log.
 
-A lost cancellation is withheld if it has expired, or if another key of the same change was disabled since. The command says so, and `key enable` must be repeated.
+A lost cancellation is withheld if another key of the same change was disabled since. The command says so, and `key enable` must be repeated.
 
 A node or an SDK that is given a file takes all that it has. A file whose incarnations match no running node reaches none, so its restrictions must be repeated by hand.

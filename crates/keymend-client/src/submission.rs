@@ -6,9 +6,10 @@ use std::collections::BTreeSet;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use keymend_api::ClusterFile;
+use keymend_api::{ClusterFile, Excerpt};
 use keymend_types::cluster::{
-    Admission, ChangeError, ClusterState, CommitStep, Committer, SignedChange, VoteRequest,
+    Admission, ChangeCursor, ChangeError, ClusterState, CommitStep, Committer, SignedChange,
+    VoteRequest,
 };
 use keymend_types::{ChangeDigest, NodeId};
 
@@ -72,6 +73,22 @@ impl Client {
     ) -> Result<()> {
         let send_request = |request| self.call_node(node_id, request);
         upload_changes(&self.get_cluster_state(), checkpoints, is_selected, send_request).await
+    }
+
+    /// T12: asks `node_id` to take the changes `digests` from what follows `checkpoints` in `state`.
+    #[doc(hidden)]
+    pub async fn upload_excerpt(
+        &self,
+        node_id: NodeId,
+        state: &ClusterState,
+        checkpoints: &[ChangeDigest],
+        digests: &[ChangeDigest],
+    ) -> Result<()> {
+        let page =
+            state.read_log_page(checkpoints, (ChangeCursor::FIRST, None), usize::MAX, |_| true);
+        let (cluster_id, digests) = (state.get_cluster_id(), digests.to_vec());
+        let excerpt = Excerpt { cluster_id, history: page.changes, digests };
+        check_status(&self.call_node(node_id, encode_post("/v1/cluster/excerpt", &excerpt)).await?)
     }
 
     /// T12: from now on, this client takes from the nodes only what a node would take from its peers.

@@ -67,7 +67,11 @@ impl Route {
     pub(crate) fn select_checked_records(self, change: &Change, state: &ClusterState) -> Change {
         match self {
             Self::Submission => change.clone(),
-            Self::Lock | Self::ClusterFile { was_committed: false } => {
+            Self::Lock => {
+                let effective = schedule::exclude_cancelled_destructions(change, state);
+                schedule::exclude_late_cancellations(&effective, state)
+            }
+            Self::ClusterFile { was_committed: false } => {
                 schedule::exclude_late_cancellations(change, state)
             }
             Self::ClusterFile { was_committed: true } | Self::LostEntry { .. } => {

@@ -96,6 +96,25 @@ pub(super) fn exclude_late_cancellations(change: &Change, state: &ClusterState) 
     others
 }
 
+/// T7: returns `change` without the destructions that a disabling in `state` has cancelled.
+pub(crate) fn exclude_cancelled_destructions(change: &Change, state: &ClusterState) -> Change {
+    let is_cancelled = |record: &Record| {
+        let Record::KeyStatus(key) = record else { return false };
+        let is_cancellation = |current: KeyStatusRecord| {
+            current.status == KeyStatus::Disabled && current.sequence >= key.sequence
+        };
+        key.status == KeyStatus::Destroyed
+            && state.find_status_record(&key.key_id).is_some_and(is_cancellation)
+    };
+    let mut others = change.clone();
+    if let Change::Records { records, .. } = &mut others
+        && !is_adoption(change)
+    {
+        records.retain(|record| !is_cancelled(record));
+    }
+    others
+}
+
 /// Returns each key whose destruction `change` schedules, with the end of its waiting period.
 pub(crate) fn list_schedules(change: &Change) -> impl Iterator<Item = (KeyId, u64)> {
     let records = change.get_records();

@@ -10,7 +10,7 @@ use keymend_types::{ChangeDigest, KeyId};
 use super::Session;
 use crate::checks::fencing::list_fenced_nodes;
 use crate::checks::outranked::exclude_outranked_records;
-use crate::checks::schedule::list_schedules;
+use crate::checks::schedule::{exclude_cancelled_destructions, list_schedules};
 use crate::checks::{Predecessors, Route, plan_routed_change};
 use crate::{Error, Overrides, Refusal, Result, get_unix_time_ms};
 
@@ -125,7 +125,10 @@ impl Session {
         let is_forced = matches!(intent, Intent::ForcedSync)
             && route == (Route::ClusterFile { was_committed: false })
             && !predecessors.state.get_log_heads().is_empty();
-        if !matches!(route, Route::LostEntry { .. }) && !is_forced {
+        if route == Route::Lock {
+            let effective = exclude_cancelled_destructions(change, &predecessors.state);
+            intent.check_destructions(list_destroyed_keys(&effective))?;
+        } else if !matches!(route, Route::LostEntry { .. }) && !is_forced {
             intent.check_destructions(list_destroyed_keys(change))?;
         }
         let mut snapshot = self.create_snapshot();

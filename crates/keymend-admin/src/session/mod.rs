@@ -10,6 +10,7 @@ mod delivery;
 mod effects;
 mod entries;
 mod evidence;
+mod excerpt;
 mod exposure;
 mod fencing;
 mod publication;

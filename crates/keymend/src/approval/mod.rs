@@ -5,6 +5,7 @@
 
 mod proposal;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -16,8 +17,9 @@ use keymend_admin::{
 };
 use keymend_api::WriteMode;
 use keymend_protocol::cluster::{
-    Change, ClusterState, DEFAULT_PROPOSAL_LIFETIME, Record, SignedChange,
+    Change, ClusterState, DEFAULT_PROPOSAL_LIFETIME, KeyStatus, Record, SignedChange,
 };
+use keymend_protocol::{ChangeDigest, KeyId};
 
 pub use self::proposal::{
     ProposalLocation, add_approval, read_adoptions, read_proposal, write_proposal,
@@ -62,6 +64,28 @@ async fn repeat_change(
     let (delivery, result) = session.repeat_change(change, keys).await;
     context.output.print_report(&delivery)?;
     Ok(result?)
+}
+
+/// Returns the entry, the reason and the destroyed keys of the lock at which `result` has failed.
+fn find_failed_lock(result: &Result<()>) -> Option<(ChangeDigest, &str, &[KeyId])> {
+    match result.as_ref().err()?.downcast_ref()? {
+        Error::Refused(Refusal::FailedLock { entry, reason, destroyed_keys }) => {
+            Some((*entry, reason, destroyed_keys))
+        }
+        _ => None,
+    }
+}
+
+/// Returns whether `other` disables a key of `change`, or schedules its destruction.
+fn restricts_keys(other: &Change, change: &Change) -> bool {
+    let list_keys = |change: &Change, is_selected: fn(KeyStatus) -> bool| {
+        BTreeSet::from_iter(change.get_records().iter().filter_map(|record| match record {
+            Record::KeyStatus(key) if is_selected(key.status) => Some(key.key_id),
+            _ => None,
+        }))
+    };
+    !list_keys(other, |status| !matches!(status, KeyStatus::Enabled | KeyStatus::Destroyed))
+        .is_disjoint(&list_keys(change, |_| true))
 }
 
 /// Submits `signed`, and prints its delivery even if that is incomplete.
@@ -244,9 +268,11 @@ impl ApprovalArguments {
         repeat_change(context, session, &change, &keys).await
     }
 
-    /// P10: neither a withheld change nor the locked destruction of its own keys blocks a cancellation.
-    /// Its approvers abandon such a lock in the same change. An override of a running command's lock
-    /// can fork the log, so any other one needs `cluster override-lock`.
+    /// P10: neither a withheld change nor a lock blocks a cancellation.
+    ///
+    /// Beside a failing lock, the keys are first disabled, which needs no commit. A locked destruction
+    /// of only those keys is then harmless, and is finished. The override of a running command's lock
+    /// can fork the log, so it is left for a lock that destroys further keys too.
     async fn apply_cancellation(
         &self,
         context: &Context,
@@ -255,20 +281,35 @@ impl ApprovalArguments {
     ) -> Result<()> {
         let session = session.bypass_withheld_changes(change).await;
         let state = session.get_state();
-        let propose_again = |record: &Record| match record {
-            Record::KeyStatus(key) => state.propose_key_status(key.key_id, key.status),
-            other => other.clone(),
+        let propose_records = |state: &ClusterState| {
+            let propose_again = |record: &Record| match record {
+                Record::KeyStatus(key) => state.propose_key_status(key.key_id, key.status),
+                other => other.clone(),
+            };
+            Vec::from_iter(change.get_records().iter().map(propose_again))
         };
-        let mut records: Vec<_> = change.get_records().iter().map(propose_again).collect();
+        let mut records = propose_records(&state);
         // A lock that outlasts the approvals of a proposal is not that of a running command.
         if self.is_proposal() && !change.is_restriction() {
             records.extend(session.list_locked_entries().into_iter().map(Record::OverrideLock));
         }
-        let result =
+        let mut result =
             self.approve_change(context, &session, session.build_change(records.clone())).await;
-        let error = result.as_ref().err().and_then(|error| error.downcast_ref());
-        let Some(Error::Refused(Refusal::FailedLock { entry, reason, destroyed_keys })) = error
-        else {
+        if find_failed_lock(&result).is_some() && !change.is_restriction() {
+            let disabling = self.disable_keys(context, &session, &state, change).await?;
+            let next = session.get_state();
+            // P10: a concurrent restriction still outdates the enabling.
+            if !next.get_changes().iter().any(|(digest, signed)| {
+                *digest != disabling
+                    && !state.get_changes().contains_key(digest)
+                    && signed.parse_body().is_ok_and(|other| restricts_keys(&other, change))
+            }) {
+                records = propose_records(&next);
+            }
+            result =
+                self.approve_change(context, &session, session.build_change(records.clone())).await;
+        }
+        let Some((entry, reason, destroyed_keys)) = find_failed_lock(&result) else {
             return result;
         };
         let is_destroyed = |record: &Record| matches!(record, Record::KeyStatus(key) if destroyed_keys.contains(&key.key_id));
@@ -278,8 +319,34 @@ impl ApprovalArguments {
         context
             .output
             .print_note(format_args!("Abandoning the entry {entry} of another command: {reason}."));
-        records.push(Record::OverrideLock(*entry));
+        records.push(Record::OverrideLock(entry));
         self.approve_change(context, &session, session.build_change(records)).await
+    }
+
+    /// Disables the keys of `change` that are scheduled or destroyed in `state`. Returns the digest of that.
+    async fn disable_keys(
+        &self,
+        context: &Context,
+        session: &Session,
+        state: &ClusterState,
+        change: &Change,
+    ) -> Result<ChangeDigest> {
+        let records = change.get_records().iter().filter_map(|record| match record {
+            Record::KeyStatus(key) if state.get_key_status(&key.key_id) > KeyStatus::Disabled => {
+                Some(state.propose_key_status(key.key_id, KeyStatus::Disabled))
+            }
+            _ => None,
+        });
+        let expires_at_ms = get_unix_time_ms() + DEFAULT_PROPOSAL_LIFETIME.as_millis() as u64;
+        let mut signed =
+            state.create_proposal(&state.propose_records(records.collect()), expires_at_ms);
+        let (keys, digest) = (self.add_approvals(&mut signed, state)?, signed.compute_digest());
+        let note = "Another command has locked an entry, so the keys are first disabled, which cancels their destruction.";
+        context.output.print_note(note);
+        if let Err(SubmitError { error, .. }) = session.submit_change(signed, &keys).await {
+            context.output.print_note(format_args!("warning: {error}"));
+        }
+        Ok(digest)
     }
 
     async fn approve_change(

@@ -86,8 +86,7 @@ async fn destruction_that_only_the_file_has_is_cancelled() {
     let set_rate = format!("layout set-rate 1 {APPROVAL}");
     workspace.expect_error(1, &set_rate, "only `keymend key destroy` completes it");
     workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
-    workspace.expect_error(1, SYNC, "have abandoned the entry");
-    workspace.run_command("cluster sync --discard-withheld");
+    workspace.run_command(SYNC);
     workspace.run_command(&set_rate);
     workspace.run_command(&format!("sign {key_id} --message 00"));
     assert_eq!(workspace.run_json("node status 1")["alarm_count"], 0);
@@ -294,26 +293,53 @@ async fn retry_of_a_commit_keeps_the_inspection() {
     assert!(report.delivery.unwrap().is_committed && inspection_count.load(Ordering::Relaxed) > 0);
 }
 
-mod known_issues {
-    use super::*;
+/// The paused `key destroy` has its certificate, and delivers the entry after the cancellation.
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_during_a_paused_destruction_keeps_one_log() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let (key_id, destruction) = schedule_new_key(&workspace);
+    let signed = sign_records(&workspace, vec![destruction], u64::MAX);
+    let items = certify_change(&workspace, signed).await;
+    workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
+    let mut state = workspace.load_state();
+    assert_eq!(state.merge_changes(&items).refused, []);
+    assert_eq!(state.get_key_status(&key_id), KeyStatus::Enabled);
+    assert_eq!(
+        state.get_log_heads().len(),
+        1,
+        "a cancellation forks the log of a paused destruction"
+    );
+}
 
-    /// The paused `key destroy` has its certificate, and delivers the entry after the cancellation.
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a cancellation forks the log of a paused destruction")]
-    async fn cancellation_during_a_paused_destruction_keeps_one_log() {
-        let workspace = Workspace::new();
-        let _cluster = workspace.start_cluster(5).await;
-        let (key_id, destruction) = schedule_new_key(&workspace);
-        let signed = sign_records(&workspace, vec![destruction], u64::MAX);
-        let items = certify_change(&workspace, signed).await;
-        workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
-        let mut state = workspace.load_state();
-        assert_eq!(state.merge_changes(&items).refused, []);
-        assert_eq!(state.get_key_status(&key_id), KeyStatus::Enabled);
-        assert_eq!(
-            state.get_log_heads().len(),
-            1,
-            "known issue: a cancellation forks the log of a paused destruction"
-        );
-    }
+/// T7: the stopped holder delays the erasure, until it returns.
+#[tokio::test(flavor = "multi_thread")]
+async fn failing_lock_of_another_key_holds_back_no_cancellation() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let [(key_id, _), (other_id, destruction)] = [(); 2].map(|()| schedule_new_key(&workspace));
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.run_with_code(4, &format!("key destroy {key_id} {APPROVAL}"));
+    let entry = leave_lock(&workspace, vec![destruction]).await.compute_digest();
+    let cancellation = format!("key enable {key_id} {APPROVAL}");
+    workspace.expect_error(1, &cancellation, &format!("override-lock {entry}"));
+    let state = fetch_node_state(&cluster, 1).await;
+    assert_eq!(state.get_key_status(&key_id), KeyStatus::Disabled);
+    assert_ne!(state.get_key_status(&other_id), KeyStatus::Destroyed);
+    cluster.restart_node(NodeId(5)).await.unwrap();
+    workspace.run_command("cluster status --wait 5m");
+    workspace.run_command(&format!("cluster override-lock {entry} {APPROVAL}"));
+    workspace.run_command(&cancellation);
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_of_one_key_finishes_no_locked_destruction_of_another() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let [(key_id, first), (other_id, second)] = [(); 2].map(|()| schedule_new_key(&workspace));
+    leave_lock(&workspace, vec![first, second]).await;
+    workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+    assert_ne!(fetch_node_state(&cluster, 1).await.get_key_status(&other_id), KeyStatus::Destroyed);
 }
