@@ -42,6 +42,7 @@ pub(crate) fn build_cluster_status(state: &ClusterState) -> ClusterStatus {
         has_complete_inventory: false,
         has_lost_store: false,
         alarm_age_ms: None,
+        alarm_kind: None,
         omitted_changes: Vec::new(),
         freeze_count: 0,
         client_remaining_ms: None,

@@ -3,15 +3,17 @@
 mod download_gate;
 pub(crate) mod pages;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use http::HeaderValue;
 use keymend_api::{Environment, Resolver, format_entity_tag};
-use keymend_types::NodeId;
-use keymend_types::cluster::{Admission, ClusterState, MergeOutcome, SignedChange};
+use keymend_crypto::THRESHOLD;
+use keymend_types::cluster::{Admission, ChangeError, ClusterState, MergeOutcome, SignedChange};
+use keymend_types::{ChangeDigest, NodeId};
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
@@ -27,13 +29,17 @@ use crate::{ClientOptions, Error, Result};
 
 /// Errors trigger at most one fetch per interval.
 const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(250);
+/// The nodes that are asked at once for an uncommitted change that one node has shown.
+const ATTESTATION_FETCH_COUNT: usize = 8;
 
 /// The cluster state and the endpoints, shared by all clones of a client.
 pub(crate) struct Cluster {
     pub(crate) environment: Arc<dyn Environment>,
     pub(crate) resolver: Resolver,
-    /// The uncommitted changes that downloads contribute.
-    pub(crate) admission: Mutex<Admission>,
+    /// T12: the changes that each node's latest download had, and that its merge refused.
+    refused_changes: Mutex<BTreeMap<NodeId, BTreeSet<ChangeDigest>>>,
+    /// Set when the first node shows an uncommitted change, so that further nodes are asked.
+    needs_attestation: AtomicBool,
     /// No dial that no request waits for starts earlier.
     pub(crate) next_dial_at: Mutex<Option<Instant>>,
     view: RwLock<Arc<View>>,
@@ -91,7 +97,8 @@ impl Cluster {
             resolver: environment.create_resolver(),
             view: RwLock::new(View::new(state, cluster, environment.clone(), None)),
             environment,
-            admission: Admission::All.into(),
+            refused_changes: Mutex::default(),
+            needs_attestation: AtomicBool::default(),
             next_dial_at: Mutex::default(),
             merge_lock: Mutex::default(),
             merged_tags: Mutex::default(),
@@ -126,10 +133,39 @@ impl Cluster {
         self.merge_admitted(changes, Admission::All)
     }
 
-    /// Like [`Self::merge_changes`], for the `changes` of a node.
-    pub(crate) fn merge_download(self: &Arc<Self>, changes: &[SignedChange]) {
-        let admission = *self.admission.lock();
-        self.merge_admitted(changes, admission);
+    /// T12: merges those of a server's `changes` that a node would take from its peers.
+    pub(crate) fn merge_download(self: &Arc<Self>, changes: &[SignedChange]) -> MergeOutcome {
+        self.merge_admitted(changes, Admission::Pending)
+    }
+
+    /// Like [`Self::merge_download`], but also takes what 3 authenticated nodes have, of which one is
+    /// correct and so has it from its own cluster file. One corrupt node could show a change that
+    /// was superseded before its commit.
+    fn merge_node_download(self: &Arc<Self>, node_id: NodeId, changes: &[SignedChange]) {
+        let refused = self.merge_download(changes).refused;
+        let mut reports = self.refused_changes.lock();
+        let is_unseen = |digest| reports.values().all(|digests| !digests.contains(digest));
+        if refused
+            .iter()
+            .any(|(digest, error)| *error == ChangeError::Uncommitted && is_unseen(digest))
+        {
+            self.needs_attestation.store(true, Ordering::Relaxed);
+            self.request_sync();
+        }
+        if refused.is_empty() {
+            reports.remove(&node_id);
+            return;
+        }
+        reports.insert(node_id, refused.into_iter().map(|(digest, _)| digest).collect());
+        let is_attested = |signed: &&SignedChange| {
+            let digest = signed.compute_digest();
+            reports.values().filter(|digests| digests.contains(&digest)).count() >= THRESHOLD
+        };
+        let attested = Vec::from_iter(changes.iter().filter(is_attested).cloned());
+        drop(reports);
+        if !attested.is_empty() {
+            self.merge_changes(&attested);
+        }
     }
 
     fn merge_admitted(
@@ -201,30 +237,54 @@ impl Cluster {
         let mut synced_at = endpoint.synced_at.lock().await;
         if synced_at.is_none_or(|synced_at| synced_at <= called_at) {
             let started_at = Instant::now();
-            let download = || self.fetch_changes(endpoint.node_id, &send_request);
+            let download = || self.fetch_node_changes(endpoint.node_id, &send_request);
             self.download_gate.run_download(endpoint, download).await?;
             *synced_at = Some(started_at);
         }
         Ok(())
     }
 
-    /// Merges the valid changes of `node_id`, which `send_request` reaches.
+    /// Merges the valid changes of the server at the address of `node_id`, whose key is not approved.
     pub(crate) async fn fetch_changes<F: Future<Output = Result<HttpResponse>>>(
         self: &Arc<Self>,
         node_id: NodeId,
         send_request: impl Fn(HttpRequest) -> F,
     ) -> Result<()> {
+        if let Some(Download { changes, tag, .. }) =
+            self.download_changes(node_id, send_request).await?
+            && self.merge_download(&changes).refused.is_empty()
+        {
+            self.merged_tags.lock().extend(tag.map(|tag| (node_id, tag)));
+        }
+        Ok(())
+    }
+
+    /// Merges the valid changes of `node_id`, which `send_request` reaches on an approved connection.
+    async fn fetch_node_changes<F: Future<Output = Result<HttpResponse>>>(
+        self: &Arc<Self>,
+        node_id: NodeId,
+        send_request: impl Fn(HttpRequest) -> F,
+    ) -> Result<()> {
+        if let Some(Download { changes, tag, .. }) =
+            self.download_changes(node_id, send_request).await?
+        {
+            self.merge_node_download(node_id, &changes);
+            self.merged_tags.lock().extend(tag.map(|tag| (node_id, tag)));
+        }
+        Ok(())
+    }
+
+    async fn download_changes<F: Future<Output = Result<HttpResponse>>>(
+        &self,
+        node_id: NodeId,
+        send_request: impl Fn(HttpRequest) -> F,
+    ) -> Result<Option<Download>> {
         let state = self.get_state();
         let mut tags = vec![format_entity_tag(state.get_digest())];
         tags.extend(self.merged_tags.lock().get(&node_id).cloned());
         let tags = HeaderValue::try_from(tags.join(", ")).ok();
         let checkpoints = state.list_checkpoints();
-        let download = download_state(&state, &checkpoints, tags, send_request).await?;
-        if let Some(Download { changes, tag, .. }) = download {
-            self.merge_download(&changes);
-            self.merged_tags.lock().extend(tag.map(|tag| (node_id, tag)));
-        }
-        Ok(())
+        download_state(&state, &checkpoints, tags, send_request).await
     }
 }
 
@@ -250,12 +310,15 @@ async fn run_sync(cluster: Weak<Cluster>, requests: Arc<Notify>, interval: Durat
         // The connected nodes can all be cut off from the others, so a periodic fetch also asks the
         // least preferred one: a random node without a responsive connection, if there is any.
         let endpoints = cluster.get_view().shuffle_endpoints();
-        let fetches = endpoints.first().into_iter().chain(endpoints.last().filter(|_| is_periodic));
+        let needs_attestation = cluster.needs_attestation.swap(false, Ordering::Relaxed);
+        let first_count = if needs_attestation { ATTESTATION_FETCH_COUNT } else { 1 };
+        let fetches =
+            endpoints.iter().take(first_count).chain(endpoints.last().filter(|_| is_periodic));
         // The next fetch picks other nodes, so a failure needs no handling.
         join_all(fetches.map(|endpoint| {
             let send_request = |request| endpoint.send_unless_stalled(request);
             let cluster = &cluster;
-            let download = move || cluster.fetch_changes(endpoint.node_id, send_request);
+            let download = move || cluster.fetch_node_changes(endpoint.node_id, send_request);
             cluster.download_gate.run_download(endpoint, download)
         }))
         .await;

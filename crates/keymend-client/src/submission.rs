@@ -8,8 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keymend_api::{ClusterFile, Excerpt};
 use keymend_types::cluster::{
-    Admission, ChangeCursor, ChangeError, ClusterState, CommitStep, Committer, SignedChange,
-    VoteRequest,
+    ChangeCursor, ChangeError, ClusterState, CommitStep, Committer, SignedChange, VoteRequest,
 };
 use keymend_types::{ChangeDigest, NodeId};
 
@@ -89,12 +88,6 @@ impl Client {
         let (cluster_id, digests) = (state.get_cluster_id(), digests.to_vec());
         let excerpt = Excerpt { cluster_id, history: page.changes, digests };
         check_status(&self.call_node(node_id, encode_post("/v1/cluster/excerpt", &excerpt)).await?)
-    }
-
-    /// T12: from now on, this client takes from the nodes only what a node would take from its peers.
-    #[doc(hidden)]
-    pub fn require_commits(&self) {
-        *self.shared.cluster.admission.lock() = Admission::Pending;
     }
 
     /// Executes [`CommitStep::Send`] for an attempt that follows `state`, and returns the next step.

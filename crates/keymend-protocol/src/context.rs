@@ -59,7 +59,7 @@ pub(crate) struct Context {
     pub(crate) setups_active_until: Instant,
     pub(crate) exhausted_audit_accounts: std::collections::BTreeSet<crate::AuditAccount>,
     pub(crate) alarm_count: u64,
-    pub(crate) last_alarm_at: Option<Instant>,
+    pub(crate) last_alarm: Option<(Instant, Alarm)>,
     pub(crate) audit_budget: AuditBudget,
     pub(crate) releases: crate::releases::ReleaseQueue,
 
@@ -116,7 +116,7 @@ impl Context {
             setups_active_until: Instant::default(),
             exhausted_audit_accounts: Default::default(),
             alarm_count: 0,
-            last_alarm_at: None,
+            last_alarm: None,
             audit_budget: AuditBudget::default(),
             releases: crate::releases::ReleaseQueue::new(config.stall_policy),
             actions: VecDeque::new(),
@@ -175,7 +175,7 @@ impl Context {
     /// Counts `alarm` and logs it.
     pub(crate) fn raise_alarm(&mut self, alarm: Alarm) {
         self.alarm_count += 1;
-        self.last_alarm_at = Some(self.get_now());
+        self.last_alarm = Some((self.get_now(), alarm.clone()));
         self.record_event(AuditEvent::Alarm { alarm });
     }
 

@@ -106,10 +106,10 @@ impl NodeView<'_> {
             retained_damage: 0,
             has_complete_inventory: store.has_complete_inventory,
             has_lost_store: store.has_lost_store,
-            alarm_age_ms: self
-                .context
-                .last_alarm_at
-                .map(|time| (self.context.get_now() - time).as_millis() as u64),
+            alarm_age_ms: (self.context.last_alarm.as_ref())
+                .map(|(time, _)| (self.context.get_now() - *time).as_millis() as u64),
+            alarm_kind: (self.context.last_alarm.as_ref())
+                .and_then(|(_, alarm)| Some(serde_json::json!(alarm)["kind"].as_str()?.into())),
             freeze_count: self.context.cluster.list_freezes().count(),
             client_remaining_ms: compute_client_remaining_ms(
                 &self.context.cluster,

@@ -1,6 +1,6 @@
 //! The key of an operator or a co-signer: a plain file, an encrypted file, or a signing command.
 
-use std::io::{Seek, Write};
+use std::io::{ErrorKind, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{env, fs};
@@ -21,6 +21,8 @@ use pkcs8::{
 };
 use serde::Deserialize;
 use zeroize::Zeroizing;
+
+use crate::failure::Failure;
 
 /// Names a file whose first line replaces the passphrase prompt.
 const PASSPHRASE_VARIABLE: &str = "KEYMEND_PASSPHRASE_FILE";
@@ -186,9 +188,14 @@ pub fn write_encrypted_key(path: &Path, key: &SigningKey) -> Result<()> {
 
 fn read_passphrase(prompt: &str) -> Result<Zeroizing<String>> {
     let Some(path) = env::var_os(PASSPHRASE_VARIABLE) else {
-        return rpassword::prompt_password(prompt).map(Zeroizing::new).with_context(|| {
-            format!("cannot read a passphrase from the terminal; set {PASSPHRASE_VARIABLE}")
-        });
+        return match rpassword::prompt_password(prompt) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {
+                Err(Failure::Interrupted.into())
+            }
+            result => result.map(Zeroizing::new).with_context(|| {
+                format!("cannot read a passphrase from the terminal; set {PASSPHRASE_VARIABLE}")
+            }),
+        };
     };
     let text = fs::read_to_string(&path).map(Zeroizing::new);
     let text =

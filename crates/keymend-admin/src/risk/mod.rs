@@ -100,7 +100,7 @@ fn knows_its_keys(status: &NodeStatus) -> bool {
 }
 
 /// Returns the most holders of one key that an active layout can place among `node_ids`.
-fn count_placeable_holders(state: &ClusterState, node_ids: &BTreeSet<NodeId>) -> usize {
+pub(crate) fn count_placeable_holders(state: &ClusterState, node_ids: &BTreeSet<NodeId>) -> usize {
     let cells = state.get_active_layouts().flat_map(|placement| &placement.get_layout().cells);
     let counts = cells.map(|cell| {
         let members = cell.members.iter().filter(|member| node_ids.contains(&member.node_id));

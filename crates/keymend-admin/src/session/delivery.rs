@@ -166,6 +166,9 @@ impl fmt::Display for Delivery {
                 format_list(self.not_stored.keys())
             ),
         }?;
+        if self.exposure.is_some() && self.not_stored.is_empty() {
+            write!(formatter, " The fenced processes may lack it.")?;
+        }
         self.exposure.iter().try_for_each(|exposure| write!(formatter, "\n{exposure}"))
     }
 }

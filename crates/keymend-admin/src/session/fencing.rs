@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use keymend_client::Client;
+use keymend_crypto::THRESHOLD;
 use keymend_types::NodeId;
 use keymend_types::api::RecoveryStatus;
 use keymend_types::cluster::{ClusterState, Record};
@@ -13,7 +14,7 @@ use super::{MAX_STATUS_AGE, Session};
 use crate::checks::fencing::list_fenced_nodes;
 use crate::checks::hosts::check_hosts;
 use crate::checks::outdated_state::{list_reusable_node_ids, list_unassessed_nodes};
-use crate::risk::{ShareRisk, assess_share_risk};
+use crate::risk::{ShareRisk, assess_share_risk, count_placeable_holders};
 use crate::text::{format_error, format_list};
 use crate::{Error, Refusal, Result};
 
@@ -80,7 +81,13 @@ impl Session {
     /// Repeats the status query while the risk of `records` is unknown, for [`MIN_START_TIMEOUT`].
     pub(super) async fn wait_for_known_risk(mut self, records: &[Record]) -> Result<Self> {
         let mut deadline = None;
-        while self.is_fencing_risk_unknown(records).await {
+        // No status spares the inspection if the fenced nodes alone can be 3 holders of a key.
+        let (state, load_key) = (self.get_state(), self.options.load_inspection_key.clone());
+        let lacks_required_key = || {
+            count_placeable_holders(&state, &list_fenced_nodes(records, &state)) >= THRESHOLD
+                && load_key().is_err()
+        };
+        while self.is_fencing_risk_unknown(records).await && !lacks_required_key() {
             let deadline = *deadline.get_or_insert_with(|| {
                 self.report_note("Waiting for the other nodes to report their shares.");
                 Instant::now() + MIN_START_TIMEOUT

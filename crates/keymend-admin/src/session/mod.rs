@@ -121,7 +121,6 @@ impl Session {
     }
 
     fn new(client: Client, options: SessionOptions, status: Option<ClusterStatus>) -> Self {
-        client.require_commits();
         Self {
             initial_state: client.get_cluster_state(),
             client,

@@ -87,12 +87,12 @@ impl Session {
 
     async fn submit_signed_change(
         mut self,
-        signed: SignedChange,
+        mut signed: SignedChange,
         change: &Change,
         mut report: ChangeReport,
         keys: &[impl OperatorKey],
     ) -> Result<ChangeReport, SubmitError> {
-        let (previous, digest, urgency) =
+        let (previous, mut digest, urgency) =
             (self.get_state(), report.digest, Urgency::classify_change(change));
         let intent = Intent::Change(change);
         let file_changes = self.check_file_changes(intent).await;
@@ -102,9 +102,22 @@ impl Session {
         }
         let is_new = !previous.get_changes().contains_key(&digest);
         let commits_first = is_new && matches!(urgency, Urgency::Replacement | Urgency::Ordinary);
-        if is_new {
-            self.apply_new_change(&signed, change, commits_first.then_some(&file_changes), keys)
-                .await?;
+        if is_new
+            && let Err(error) = self
+                .apply_new_change(&signed, change, commits_first.then_some(&file_changes), keys)
+                .await
+        {
+            // The commit can have finished the locked entry of an interrupted run of this command.
+            let state = self.get_state();
+            let is_stale = matches!(error, Error::Refused(Refusal::StaleProposal { .. }));
+            let duplicate =
+                state.get_changes().iter().filter(|_| is_stale).find(|(other, known)| {
+                    !previous.get_changes().contains_key(other)
+                        && known.parse_body().is_ok_and(|body| body == *change)
+                });
+            signed = duplicate.ok_or(error)?.1.clone();
+            report = ChangeReport::new(&signed, &previous)?;
+            digest = report.digest;
         }
         // A cluster file that cannot be written must not hold back a revocation.
         let mut save_result = if is_new { self.save_state() } else { Ok(()) };

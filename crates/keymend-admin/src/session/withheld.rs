@@ -396,7 +396,6 @@ impl Session {
     async fn open_other_session(&self, state: ClusterState) -> Self {
         let options = SessionOptions { cluster_file: None, ..self.options.clone() };
         let client = Client::new(state, None, options.client_options.clone());
-        client.require_commits();
         let query_started_at_ms = get_unix_time_ms();
         let cluster_status = ClusterStatus::fetch_status(&client).await;
         Self {

@@ -96,6 +96,9 @@ pub struct NodeStatus {
     /// Milliseconds since the latest alarm.
     #[serde(default)]
     pub alarm_age_ms: Option<u64>,
+    /// The `kind` of the latest alarm, as in the audit log.
+    #[serde(default)]
+    pub alarm_kind: Option<String>,
     /// The changes that the node applied and a rotation omitted, until the operators adopt or lift
     /// them (T6).
     #[serde(default)]

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use keymend_admin::cluster_status::get_live_nodes;
 use keymend_admin::description::{describe_operator, describe_target};
 use keymend_admin::text::format_timestamp;
-use keymend_admin::{OperatorKey, find_replaced_client, get_unix_time_ms};
+use keymend_admin::{OperatorKey, Session, find_replaced_client, get_unix_time_ms};
 use keymend_client::Client;
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::cluster::{ClusterState, Freeze, FreezeTarget, PolicyScope, SignedChange};
@@ -79,6 +79,33 @@ async fn send_freezes(client: Client, changes: Vec<SignedChange>) {
         .await;
 }
 
+/// Fails if no client and no known key has the frozen `namespace`, and a client has a similar one.
+/// Any other unused namespace can be frozen for its future keys.
+async fn check_namespace_spelling(
+    context: &Context,
+    session: &Session,
+    namespace: Namespace,
+) -> Result<()> {
+    let (state, name) = (session.get_state(), namespace.to_string());
+    let grants = state.get_clients().values().flat_map(|client| &client.grants);
+    let names = BTreeSet::from_iter(grants.filter_map(|grant| Some(grant.namespace?.to_string())));
+    let similar = names.iter().find(|other| strsim::osa_distance(other, &name) == 1);
+    let Some(similar) = similar.filter(|_| !names.contains(&name)) else { return Ok(()) };
+    let has_keys = match session.get_cluster_status().map(|_| context.create_client()) {
+        Some(Ok(client)) => (client.list_keys(Some(namespace), Default::default(), 1).await)
+            .is_ok_and(|page| !page.keys.is_empty()),
+        _ => false,
+    };
+    ensure!(
+        has_keys,
+        Failure::Incomplete(format!(
+            "namespace {name} is frozen, but no client and no listed key has it, and the similar \
+             namespace {similar} is NOT frozen by this command; check the spelling"
+        ))
+    );
+    Ok(())
+}
+
 impl Arguments {
     pub async fn run(mut self, context: &Context) -> Result<()> {
         if matches!(self.command, Command::List) {
@@ -123,7 +150,10 @@ impl Arguments {
         }
         let scope = match self.command {
             Command::Key { key_id: KeyReference::Id(key_id) } => PolicyScope::Key(key_id),
-            Command::Namespace { namespace } => PolicyScope::Namespace(namespace),
+            Command::Namespace { namespace } => {
+                check_namespace_spelling(context, &session, namespace).await?;
+                PolicyScope::Namespace(namespace)
+            }
             _ => return result,
         };
         check_scope_exists(context, &session, scope).await.and(result)

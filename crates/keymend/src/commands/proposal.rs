@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use keymend_admin::{
-    Adoptions, ChangeReport, Overrides, Session, check_approval, check_own_version,
+    Adoptions, ChangeReport, Overrides, Refusal, Session, check_approval, check_own_version,
     get_unix_time_ms,
 };
 use keymend_api::WriteMode;
@@ -157,7 +157,15 @@ async fn list_proposals(context: &Context) -> Result<()> {
         let verdict = check_own_version(signed).and_then(|()| {
             check_approval(&state, signed, Overrides::default(), get_unix_time_ms())
         });
-        let problem = verdict.err().map(|refusal| refusal.to_string());
+        let records = signed.parse_body()?.get_records().to_vec();
+        let problem = verdict.err().map(|refusal| match refusal {
+            Refusal::StaleProposal { .. }
+                if records.iter().all(|record| state.is_record_in_force(record)) =>
+            {
+                "another change has had the same effect, so nothing is left to do".into()
+            }
+            refusal => refusal.to_string(),
+        });
         let listed =
             ListedProposal { report: ChangeReport::from_proposal(signed, &state)?, problem };
         let problem = listed.problem.iter().map(|problem| format!("Cannot be approved: {problem}"));

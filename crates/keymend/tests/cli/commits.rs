@@ -2,6 +2,7 @@
 
 mod interruptions;
 mod locks;
+mod repetitions;
 
 use std::process::Output;
 use std::sync::Arc;
@@ -274,7 +275,7 @@ async fn uncommitted_change_of_one_node_enters_no_cluster_file() {
         Client::from_files(workspace.get_path("other.json"), workspace.get_path("client.key"))
             .unwrap();
     client.fetch_cluster_state(NodeId(1)).await.unwrap();
-    assert_eq!(client.get_cluster_state().get_move_rate().keys_per_second, 1);
+    assert_ne!(client.get_cluster_state().get_move_rate().keys_per_second, 1);
     client.update_cluster_file().await;
     let enrollment = build_enrollment(&workspace, "wallet");
     workspace.run_command(&format!("{enrollment} --cluster other.json {APPROVAL}"));
@@ -352,4 +353,26 @@ async fn approval_that_the_nodes_refuse_is_not_watched() {
     let (_, message) = check_output(output, 1, &approval);
     assert!(message.contains("expire"), "{message}");
     assert_eq!(workspace.read_file("cluster.json"), file);
+}
+
+/// T12: two corrupt nodes can show a client a change that was superseded before its commit.
+#[tokio::test(flavor = "multi_thread")]
+async fn client_takes_an_uncommitted_change_only_from_three_nodes() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command(SYNC);
+    let client = Client::new(workspace.load_state(), None, Default::default());
+    let has_change = || client.get_cluster_state().get_move_rate().keys_per_second == 1;
+    workspace.run_command(&format!("layout set-rate 1 --offline {APPROVAL}"));
+    for node_id in [1, 2] {
+        cluster.copy_cluster_file(NodeId(node_id)).unwrap();
+    }
+    workspace.expect_error(4, "cluster sync", "nodes 3, 4, 5 refuse");
+    for _ in 0..10 {
+        client.sync_cluster_state().await.unwrap();
+    }
+    assert!(!has_change());
+    cluster.copy_cluster_file(NodeId(3)).unwrap();
+    workspace.expect_error(4, "cluster sync", "nodes 4, 5 refuse");
+    wait_until("the client has the change", has_change);
 }

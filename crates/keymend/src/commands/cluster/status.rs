@@ -93,10 +93,13 @@ impl Arguments {
             let cluster_status = ClusterStatus::fetch_status(&client).await;
             let mut report = ClusterReport::new(&client.get_cluster_state(), &cluster_status);
             // The first such report can have counts from before a restart or recovery.
-            let is_confirmed = report.has_converged
-                && first_converged_at.get_or_insert_with(Instant::now).elapsed() >= KEY_COUNT_LAG
-                && !report.is_awaiting_count;
-            if !is_confirmed && deadline.is_some_and(|deadline| Instant::now() < deadline) {
+            first_converged_at.take_if(|_| !report.has_converged);
+            let is_confirming = report.has_converged
+                && first_converged_at.get_or_insert_with(Instant::now).elapsed() < KEY_COUNT_LAG;
+            let is_confirmed = report.has_converged && !is_confirming && !report.is_awaiting_count;
+            // A confirmation can end after the deadline, but then none begins again.
+            let is_waiting = |deadline| is_confirming || Instant::now() < deadline;
+            if !is_confirmed && deadline.is_some_and(is_waiting) {
                 tokio::time::sleep(WAIT_INTERVAL).await;
                 continue;
             }
@@ -112,7 +115,7 @@ impl Arguments {
                     Failure::Unavailable("no node is reachable".into())
                 );
                 ensure!(
-                    report.has_converged || deadline.is_none(),
+                    is_confirmed || deadline.is_none(),
                     Failure::Unavailable("the cluster is not healthy after --wait".into())
                 );
                 ensure!(
@@ -283,9 +286,12 @@ fn find_problems(
         }
         if let Some(age_ms) = status.alarm_age_ms {
             let (alarm_count, age_s) = (status.alarm_count, age_ms / 1000);
+            let kind = status.alarm_kind.as_deref().unwrap_or("unknown").escape_debug();
             add_problem(
                 *node_id,
-                format!("{alarm_count} alarms in its log, the latest {age_s} s ago"),
+                format!(
+                    "{alarm_count} alarms in its log, the latest {age_s} s ago, of kind {kind}"
+                ),
             );
         }
         for peer in

@@ -10,6 +10,7 @@ use keymend_crypto::identity::PublicKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Change, ClusterState, Incarnation, NodeRecord, Record};
 
+use super::status::wait_until_ready;
 use super::{AddressArguments, watch_recovery};
 use crate::approval::{ApprovalArguments, HostArguments, ProposalLocation};
 use crate::context::Context;
@@ -59,12 +60,18 @@ impl Arguments {
         let (mut session, mut records) =
             self.hosts.open_checked_session(context, self.approval.offline, build_records).await?;
         session.overrides.force = self.approval.force;
-        let location = match self.from_published {
+        let was_approved = session.has_incarnations(&public_keys);
+        // The nodes drop a published proposal once it is submitted.
+        let is_repetition = self.from_published
+            && records.iter().all(|record| session.get_state().is_record_in_force(record));
+        let location = match self.from_published && !is_repetition {
             true => Some(Self::find_published_proposal(&session, &records).await?),
             false => self.from_proposal.clone(),
         };
-        let was_approved = session.has_incarnations(&public_keys);
-        let result = if let Some(location) = &location {
+        let result = if is_repetition {
+            context.output.print_note("These public keys are already approved.");
+            deliver_approval(context, &public_keys).await
+        } else if let Some(location) = &location {
             self.approve_matching_proposal(context, &session, location, &records).await
         } else {
             if self.accept_key_loss {
@@ -90,10 +97,7 @@ impl Arguments {
                         Some(Error::Refused(Refusal::StaleProposal { .. }))
                     ) =>
             {
-                let mut node_ids = Vec::from_iter(session.get_state().get_nodes().keys().copied());
-                node_ids.retain(|node_id| !public_keys.contains_key(node_id));
-                let delivery = context.open_session(false).await?.deliver_to_nodes(&node_ids).await;
-                delivery.map_err(Into::into)
+                deliver_approval(context, &public_keys).await
             }
             result => result,
         };
@@ -103,7 +107,8 @@ impl Arguments {
         });
         if self.watch && is_approved && is_delivered {
             for node_id in public_keys.into_keys() {
-                let report = watch_recovery(&session.client, node_id, context.output).await?;
+                watch_recovery(&session.client, node_id, context.output).await?;
+                let report = wait_until_ready(&session.client, node_id, context.output).await?;
                 context.output.print_report(&report)?;
             }
         }
@@ -199,6 +204,17 @@ impl Arguments {
         );
         self.approval.advance_proposal(context, session, location, signed).await
     }
+}
+
+/// Fails unless every node but those of `public_keys` has stored their earlier approval.
+async fn deliver_approval(
+    context: &Context,
+    public_keys: &BTreeMap<NodeId, PublicKey>,
+) -> Result<()> {
+    let session = context.open_session(false).await?;
+    let mut node_ids = Vec::from_iter(session.get_state().get_nodes().keys().copied());
+    node_ids.retain(|node_id| !public_keys.contains_key(node_id));
+    Ok(session.deliver_to_nodes(&node_ids).await?)
 }
 
 /// Returns whether `records` are the `expected` ones, apart from the risk that they accept.

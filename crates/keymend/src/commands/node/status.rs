@@ -124,6 +124,37 @@ pub async fn watch_recovery(
     }
 }
 
+/// Returns the status of a recovered node once it is ready. Fails if a fault keeps it from signing.
+pub(super) async fn wait_until_ready(
+    client: &Client,
+    node_id: NodeId,
+    output: Output,
+) -> Result<NodeReport> {
+    let (client, mut last_note_at) = (client.with_timeout(POLL_TIMEOUT), Instant::now());
+    loop {
+        let problem = match client.get_node_status(node_id).await {
+            Ok(status) => {
+                let Some(reason) = status.describe_unreadiness() else {
+                    return Ok(NodeReport(status));
+                };
+                ensure!(
+                    !status.faults.iter().any(|fault| fault.prevents_signing()),
+                    Failure::Incomplete(format!(
+                        "node {node_id} has recovered, but is not ready: {reason}"
+                    ))
+                );
+                reason
+            }
+            Err(error) => error.to_string(),
+        };
+        if last_note_at.elapsed() >= NOTE_INTERVAL {
+            last_note_at = Instant::now();
+            output.print_note(format_args!("node {node_id} is not ready: {problem}"));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// Names `state`, with its reason.
 pub fn describe_key_state(state: KeyState) -> String {
     match state {
