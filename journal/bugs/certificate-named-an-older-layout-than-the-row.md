@@ -10,3 +10,19 @@
 A holder cannot refuse it: its peers that have it no longer vote, so the erasure might never end. The layout cannot be raised either, because the signers must be its holders.
 
 **Tests.** `erasure::listing_is_determined_after_a_late_cancellation_for_a_moved_key` failed before the fix. `known_issues` has the open case.
+
+## The layout of the destruction
+
+**Fix.** A holder with only a certificate also ignores the rows up to the newest layout that the log orders before the destruction.
+
+**Argument.** Each voter has the destruction with all earlier entries, so a correct node names that layout or a later one. The holder thus ignores no row that a correct certificate would not have ended, and the argument of
+[the earlier fix](late-cancellation-leaves-an-unresolved-key.md) holds unchanged. After a fork, the index of an entry does not prove that the voters had it; the layout can then be one that arrived between the certificate and the cancellation.
+
+**Still open.** A forced destruction has no position, and a layout can follow the destruction while its certificate is undelivered. Ignoring those rows too would let 3 restored holders deny a key that was cancelled in time and then moved.
+
+**Tests.** `listing_is_determined_after_a_late_cancellation_with_a_certificate_of_an_older_layout` now commits its changes, as every command does. Its uncommitted form stays an expected failure.
+
+## A salvage of all 5 holders
+
+If all 5 holders are replaced and salvaged from backups that precede an erasure, the shares return until the holders erase them again. No certificate has survived, so the disks equal those of a run in which a stopped holder delayed the erasure, and a cancellation follows.
+In that run the salvaged shares are the only ones, and T7 promises the cancellation. So `node salvage` takes them and names the key. They never sign, and the backups had them all along.

@@ -22,7 +22,13 @@ const MAX_SETUP_PRIORITY: Duration = Duration::from_secs(3);
 fn is_row_relevant(context: &Context, row: &Row, entry: &KeyEntry) -> bool {
     // T7: a cancellation after the erasure revives no row. If 3 shares remain, their holders list them.
     let certificate = context.find_sole_certificate(&row.key_id);
-    let is_erased = certificate.is_some_and(|certificate| row.rank.0 <= certificate.layout);
+    // A correct node names at least the layout that preceded the destruction.
+    let is_erased = certificate.is_some_and(|certificate| {
+        let sequence = certificate.destruction.sequence;
+        row.rank.0 <= certificate.layout
+            || Some(row.rank.0)
+                <= context.cluster.find_layout_before_destruction(&row.key_id, sequence)
+    });
     (context.is_responsible_for_row(row) && !is_erased)
         || (entry.get_settled().is_some() && context.cluster.get_layout(row.rank.0).is_some())
 }

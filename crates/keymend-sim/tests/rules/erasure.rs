@@ -763,44 +763,53 @@ fn erased_key_with_a_replaced_holder_permits_the_retirement() {
     }
 }
 
+/// S7: a corrupt node or one of 0.2.0-alpha.4 assembles the certificate from the former holders' votes.
+/// Returns whether the listing is determined after a late cancellation.
+fn list_after_a_certificate_of_an_older_layout(is_committed: bool) -> bool {
+    let (mut cluster, key, key_id, former_holders) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    cluster.set_automatic_commits(is_committed);
+    let added = [(); 5].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &former_holders);
+    cluster.wait_until("the old layout has no keys", can_retire);
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Erasure(ErasureMessage::Votes(_)))
+    });
+    cluster.schedule_destruction(key_id);
+    let cancellation = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(10 * SECOND);
+    let certificate = ErasureCertificate {
+        layout: key.record.layout,
+        ..create_certificate(&cluster, key_id, [1, 2, 3].map(NodeId))
+    };
+    send_certificate(&mut cluster, NodeId(1), &added, certificate);
+    wait_for_erasure(&mut cluster, key_id);
+    cluster.publish_records(vec![cancellation]);
+    cluster.run_for(10 * SECOND);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.restart_node(node_id));
+    cluster.run_for(60 * SECOND);
+    let listing = Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 100 };
+    let request = cluster.create_request(listing);
+    let Ok(Response::KeyPage(page)) = cluster.execute_request(added[0], request) else {
+        panic!("the listing has failed");
+    };
+    page.check_determined().is_ok()
+}
+
+#[test]
+fn listing_is_determined_after_a_late_cancellation_with_a_certificate_of_an_older_layout() {
+    assert!(list_after_a_certificate_of_an_older_layout(true));
+}
+
 mod known_issues {
     use super::*;
 
-    /// S7: a corrupt node or one of 0.2.0-alpha.4 assembles the certificate from the former holders' votes.
     #[test]
     #[should_panic(expected = "known issue: the certificate is of an older layout than the row")]
-    fn listing_is_determined_after_a_late_cancellation_with_a_certificate_of_an_older_layout() {
-        let (mut cluster, key, key_id, former_holders) = start_with_key(5);
-        cluster.wait_until_settled(&key);
-        let added = [(); 5].map(|()| cluster.add_node());
-        cluster.change_layout(&added, &former_holders);
-        cluster.wait_until("the old layout has no keys", can_retire);
-        drop_messages(&mut cluster, |_, _, message| {
-            matches!(message, Message::Erasure(ErasureMessage::Votes(_)))
-        });
-        cluster.schedule_destruction(key_id);
-        let cancellation =
-            cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Enabled);
-        cluster.set_key_status(key_id, KeyStatus::Destroyed);
-        cluster.run_for(10 * SECOND);
-        let certificate = ErasureCertificate {
-            layout: key.record.layout,
-            ..create_certificate(&cluster, key_id, [1, 2, 3].map(NodeId))
-        };
-        send_certificate(&mut cluster, NodeId(1), &added, certificate);
-        wait_for_erasure(&mut cluster, key_id);
-        cluster.publish_records(vec![cancellation]);
-        cluster.run_for(10 * SECOND);
-        cluster.list_nodes().into_iter().for_each(|node_id| cluster.restart_node(node_id));
-        cluster.run_for(60 * SECOND);
-        let listing =
-            Operation::ListKeys { namespace: None, cursor: Default::default(), limit: 100 };
-        let request = cluster.create_request(listing);
-        let Ok(Response::KeyPage(page)) = cluster.execute_request(added[0], request) else {
-            panic!("the listing has failed");
-        };
+    fn listing_is_determined_after_an_older_certificate_of_an_uncommitted_destruction() {
         assert!(
-            page.check_determined().is_ok(),
+            list_after_a_certificate_of_an_older_layout(false),
             "known issue: the certificate is of an older layout than the row"
         );
     }

@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::shared_map::MutableMap;
-use super::{ChangeError, ClusterState, KeyStatus, SignedChange};
+use super::{ChangeError, ClusterState, KeyStatus, LayoutId, SignedChange};
 use crate::encoding::decode_json_strictly;
 use crate::{ChangeDigest, KeyId};
 
@@ -60,6 +60,23 @@ impl ClusterState {
     /// Returns the highest sequence number of a destruction of `key_id`, even if a cancellation outranks it.
     pub fn find_destruction_sequence(&self, key_id: &KeyId) -> Option<u64> {
         Some(self.records.destructions.get(key_id)?.0)
+    }
+
+    /// Returns the newest layout that the log orders before the destruction of `key_id` with `sequence`.
+    /// Every holder that votes for that destruction knows this layout.
+    pub fn find_layout_before_destruction(
+        &self,
+        key_id: &KeyId,
+        sequence: u64,
+    ) -> Option<LayoutId> {
+        let (_, change) =
+            self.records.destructions.get(key_id).filter(|(own, _)| *own == sequence)?;
+        let position = self.log.get_position(change)?;
+        let is_earlier = |digest| self.log.get_position(digest).is_some_and(|own| own < position);
+        let mut layouts = self.records.layout_changes.iter();
+        layouts
+            .rfind(|(_, digests)| digests.iter().any(is_earlier))
+            .map(|(layout_id, _)| *layout_id)
     }
 
     /// Notes that this node has the present schedule of `key_id` at `unix_ms`. Returns the receipt if it is new.

@@ -93,10 +93,12 @@ struct Fixture {
     workspace: Workspace,
     interception: SharedInterception,
     rng: StdRng,
+    /// The most messages between two cuts.
+    max_step: usize,
 }
 
 impl Fixture {
-    async fn start_cluster() -> Self {
+    async fn start_cluster(max_step: usize) -> Self {
         let workspace = Workspace::new();
         let (cluster, interception) = (workspace.start_cluster(5).await, Arc::default());
         let state = cluster.get_cluster_state();
@@ -107,7 +109,7 @@ impl Fixture {
         });
         cluster.submit_records(proxied.collect()).await.unwrap();
         workspace.run_command(SYNC);
-        Self { cluster, workspace, interception, rng: StdRng::seed_from_u64(SEED) }
+        Self { cluster, workspace, interception, rng: StdRng::seed_from_u64(SEED), max_step }
     }
 
     /// Gives the next command a copy of the cluster file, and lets its connections fail at `cut`.
@@ -147,7 +149,7 @@ impl Fixture {
         let Cut::AfterMessages(count) = previous.cut else { return None };
         Some(match previous.may_be_delivered {
             true => Cut::BeforeDelivery,
-            false => Cut::AfterMessages(count + self.rng.random_range(1..=MAX_STEP)),
+            false => Cut::AfterMessages(count + self.rng.random_range(1..=self.max_step)),
         })
     }
 
@@ -172,7 +174,16 @@ impl Fixture {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn interrupted_destruction_erases_nothing_unasked() {
-    let mut fixture = Fixture::start_cluster().await;
+    check_interrupted_destructions(MAX_STEP).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn destruction_that_is_cut_after_each_message_erases_nothing_unasked() {
+    check_interrupted_destructions(1).await;
+}
+
+async fn check_interrupted_destructions(max_step: usize) {
+    let mut fixture = Fixture::start_cluster(max_step).await;
     let (mut next_cut, mut checked_count) = (Some(Cut::AfterMessages(0)), 0);
     while let Some(cut) = next_cut {
         let workspace = &fixture.workspace;
@@ -203,7 +214,16 @@ async fn interrupted_destruction_erases_nothing_unasked() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn interrupted_rotation_of_a_client_survives_no_revocation() {
-    let mut fixture = Fixture::start_cluster().await;
+    check_interrupted_rotations(MAX_STEP).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotation_of_a_client_that_is_cut_after_each_message_survives_no_revocation() {
+    check_interrupted_rotations(1).await;
+}
+
+async fn check_interrupted_rotations(max_step: usize) {
+    let mut fixture = Fixture::start_cluster(max_step).await;
     let (mut next_cut, mut index) = (Some(Cut::AfterMessages(0)), 0);
     while let Some(cut) = next_cut {
         let (workspace, name) = (&fixture.workspace, format!("vendor-{index}"));
@@ -232,7 +252,7 @@ async fn interrupted_rotation_of_a_client_survives_no_revocation() {
 /// P10: a concurrent change can override the delivered one, so its effect is unknown.
 #[tokio::test(flavor = "multi_thread")]
 async fn change_is_incomplete_if_the_nodes_are_silent_after_its_delivery() {
-    let fixture = Fixture::start_cluster().await;
+    let fixture = Fixture::start_cluster(MAX_STEP).await;
     let command = "layout set-rate 1 --timeout 3s --status-timeout 2s";
     let uncut = fixture.interrupt_command(command, Cut::AfterMessages(usize::MAX));
     // The cuts move back from the last message, and begin again if they have missed the window.

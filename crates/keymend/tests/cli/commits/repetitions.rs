@@ -120,3 +120,16 @@ fn interrupt_at_a_passphrase_prompt_exits_with_130() {
     input.write_all(&[3]).unwrap();
     assert_eq!(child.wait().unwrap().code(), Some(130));
 }
+
+/// The counts of holders lag by up to 3 s, so one converged report proves nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_confirms_its_report_beyond_a_short_deadline() {
+    let workspace = Workspace::new();
+    let _cluster = start_populated_cluster(&workspace).await;
+    crate::support::wait_until("the cluster has converged", || {
+        let start = std::time::Instant::now();
+        let output = workspace.build_command("cluster status --wait 1ms").output().unwrap();
+        assert!(!output.status.success() || start.elapsed().as_secs() >= 3);
+        output.status.success()
+    });
+}
