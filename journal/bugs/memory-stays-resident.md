@@ -29,6 +29,9 @@ The ideal is the first figure, plus the VOLE pools that the load has enlarged. T
 Each node also had 38 to 40 MiB of file pages, which the nodes of a machine share. They include the code that is [collapsed into huge pages](../signing-cpu.md). That probably explains why `brief`'s resident size rose from 59 to 80 MB;
 the file pages of the earlier build were not measured.
 
+A fourth attempt never locked the memory, so that glibc can shrink every heap, and preloaded a thread that trims once a second. The five nodes grew by 4.1 MiB in one run and by under 4 MiB in another,
+against 14.2 MiB when locked and 18.4 MiB when unlocked without trimming. So even without the lock, trimming meets the bound only sometimes, and it would give up the protection from swap. It was not adopted.
+
 **Not tried.** Linux 5.18 has `MADV_DONTNEED_LOCKED`, which needs no unlocking, but glibc does not use it. A node could allocate its free blocks, discard their pages with it, and free them again. That reaches only the calling thread's heap,
 so by the second attempt's figures it would miss the test's bound too.
 

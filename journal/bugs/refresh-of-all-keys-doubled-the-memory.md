@@ -7,7 +7,7 @@ A model tester restarted 6 nodes with 350,000 shares each, and ran `key refresh 
 **Fix.** A dropped `PackedEntry` zeroizes its secrets and leaves its allocation in one list, from which every thread takes the next. No thread waits for that list's lock; it uses the allocator instead.
 One arena for all threads would let a preempted background thread [stall the event loop](memory-stays-resident.md), and mimalloc [costs each node 25 MB](../paired-clusters.md#other-workloads).
 
-**Result.** In one run on 4 cores of a busy machine, the smallest node grew from 487 MB to 549 MB in 400 s. The refresh had not ended by then, so the figure for a whole one is unmeasured.
+**Result.** In one run at 144918aa on 4 busy cores, a whole refresh took about 700 s, and the smallest node grew from 485 MB to 544 MB. The sizing rule allows 633 MB. The tester's script ran with a timeout of 2,400 s instead of 400 s.
 With 75,000 shares per node, a whole refresh took it from 175 to 227 MB.
 
 **Cost.** The memory of entries follows their peak number, and serves nothing else after keys have moved away.

@@ -19,4 +19,7 @@ The whole benchmark ran once, with all 6 nodes on 4 cores that other programs al
 **After its outage of 120 s, the recovery took 116 s, against a target of 30.** A rebuild without an outage took 28 s there instead of 7, so idle cores would probably be near the target; that was not measured.
 In an earlier run, an approval took 95 s, probably because 3 restarted nodes were still verifying their shares on starved cores.
 
+The benchmark now limits each node to 2,000 MB with `RLIMIT_DATA`, which was within 4% of the resident size. With 400,000 shares per node at 144918aa, on 4 busy cores, the approvals took 2.3 and 2.1 s,
+the recovery was complete 14.1 s after the outage, and the peak was 694 MB.
+
 **Test.** `unlisted_keys_are_repaired_in_ranges_when_a_holder_returns` had 1,509 requests for single keys. It covers the first cause only.
