@@ -24,11 +24,13 @@ Claim: after a crash or an error at any point, exactly one of the two keys opens
 5. A copy has only what loads. So the command refuses a share file that is not whole, set-aside files, and a cluster state file that exists and does not load (D1). It also refuses cluster state that has only a checksum,
    since a MAC would tell the next start to skip its verification. The markers, the catalog and the audit log do not depend on the key, and stay.
 6. The new key must outlast the command. It is loaded from the configuration with which the node will start, twice, and a key file is synced with its directory.
+7. Before the commit, each old file gets a hard link in `resealed-C`, which is synced. After the moves and their sync, `open` overwrites and syncs each file there that has no other name, and then removes the subdirectory.
+   A file that the data directory still names has 2 links, so no order of crashes overwrites it. The same step overwrites the copies of an uncommitted reseal.
 
-Limits: the comparison reads the page cache, not the device. The old files are unlinked, not overwritten, so the old key opens the free blocks. A key command that gives the same key twice and then loses it, like a token
+Limits: the comparison reads the page cache, not the device. The old key opens the free blocks of files that were replaced before the reseal. A key command that gives the same key twice and then loses it, like a token
 that is later erased, needs the escrow. A copy of the directory that is taken between the commit and the last move has files of both keys; the node opens it, but `node salvage` needs `resealed-C/shares` as a further source.
 
 ## Test
 
-A preloaded library kills the command, or returns `EIO`, at each of its writes, syncs, renames and removals in turn. Each outcome is then opened, or resealed again with a second kill. A model tester read the argument and traced the order of the syncs; nobody has dropped unsynced writes.
+A preloaded library kills the command, or returns `EIO`, at each of its writes, syncs, renames and removals in turn. Each outcome is then opened, or resealed again with a second kill. A model tester read the argument and traced the order of the syncs. A second test ends the command at each sync, and drops the unsynced writes of all files and directories, or of a random half.
 That trace also showed that the command could dump core with every share, as could `node salvage`. All `node` commands now disable that.

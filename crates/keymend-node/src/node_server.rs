@@ -34,7 +34,7 @@ use crate::server::{
 };
 use crate::storage::{
     AuditWriter, CatalogThread, ClusterStore, EAGER_ENTRY_COUNT, MarkerFiles, StoreWriter,
-    StoredData, load_entries,
+    StoredData, WriteAheadRing, load_entries,
 };
 use crate::{Config, NodeError, NodeHandle};
 
@@ -78,8 +78,12 @@ impl NodeServer {
         let acceptor = create_acceptor(config, &key)?;
         let thread_count = config.get_worker_thread_count();
         let (store, entries) = load_entries(&directory, thread_count, EAGER_ENTRY_COUNT)?;
-        let (mut cluster_store, cluster) = ClusterStore::load_state(&directory, file_state)?;
+        let (mut cluster_store, cluster) = ClusterStore::read_state(&directory, file_state)?;
         let file_changes = std::mem::take(&mut cluster_store.file_changes);
+        let mut write_ahead_ring = WriteAheadRing::new(&config.data_directory);
+        let time_ms = clock.get_time(Instant::now()).unix_ms;
+        write_ahead_ring.write_changes(time_ms, &file_changes, cluster_store.directory_format);
+        cluster_store.store_loaded_state(&directory);
         let is_state_durable = cluster_store.is_loaded_state_durable;
         let data = StoredData::new(directory, store, &entries, cluster_store);
         let markers = MarkerFiles::new(&config.data_directory);
@@ -105,12 +109,14 @@ impl NodeServer {
                 config,
                 &cluster,
                 key.clone(),
+                &write_ahead_ring,
                 events.clone(),
                 Arc::clone(&metrics),
             )?,
             catalog: CatalogThread::start_thread(&config.data_directory, events.clone())?,
             store: StoreWriter::start_thread(
                 data,
+                write_ahead_ring,
                 config.get_scrub_interval(),
                 events.clone(),
                 Arc::clone(&metrics),

@@ -216,6 +216,23 @@ async fn hung_archive_command_ends_with_its_child_processes() {
 }
 
 #[tokio::test]
+async fn files_are_compressed_while_the_archive_command_hangs() {
+    let mut cluster = TestCluster::new();
+    let marker_path = cluster.directory.path().join("marker");
+    let script = format!("touch {marker_path:?}; sleep 1000");
+    let config = cluster.configs.get_mut(&1).unwrap();
+    config.audit.max_file_size = NonZeroU64::new(1);
+    config.audit.archive_command = Some(["sh", "-c", &script].map(String::from).into());
+    let directory = config.get_audit_directory();
+    cluster.start_all().await;
+    wait_until("the command runs", async || marker_path.exists()).await;
+    let file = list_log_files(&directory).unwrap().pop().unwrap();
+    cluster.create_keys(1).await;
+    wait_until("the file that was open is compressed", async || file.is_compressed()).await;
+    assert!(cluster.fetch_path(1, "/metrics").await.contains("archive_failures_total 0\n"));
+}
+
+#[tokio::test]
 async fn archive_command_that_falls_behind_does_not_extend_the_forecast() {
     let mut cluster = TestCluster::new();
     let config = cluster.configs.get_mut(&1).unwrap();

@@ -92,6 +92,9 @@ pub enum Action {
     /// Append to the audit log. If [`AuditEvent::is_awaited`] holds, write and sync the event at
     /// once, and report both to [`crate::Node::handle_audit_durable`].
     Audit(AuditEvent),
+    /// T4: make this event durable before the next [`Self::PersistKey`], which causes it if it succeeds.
+    /// Log it only if the process ends before the [`Self::Audit`] of that outcome is durable.
+    AuditAhead(AuditEvent),
     /// D3: the next outputs go ahead of this node's audit log, which is late. First copy all unsynced
     /// events to where they survive a kill (T4).
     BypassAuditLog {
@@ -193,6 +196,9 @@ pub enum AuditEvent {
     VersionSettled { key_id: KeyId, version: u64, record: RecordDigest },
     /// This node dealt its share of `version` to the key's holders in `layout`.
     Dealt { key_id: KeyId, version: u64, layout: u32, recipients: [NodeId; 5] },
+    /// This node dealt a random secret to the holders in `layout` of a new key, whose ID starts with `seed`.
+    #[serde(rename = "dealt")]
+    DealtCreation { seed: crate::Seed, layout: u32, recipients: [NodeId; 5] },
     /// This node dealt its share of `version` to the custodians of `recovery_set`.
     Exported {
         #[serde(with = "hex_array")]
@@ -278,7 +284,9 @@ impl AuditEvent {
             Self::Authorized { client, .. }
             | Self::Signed { client, .. }
             | Self::Exported { client, .. } => Some(AuditAccount::Client(*client)),
-            Self::Dealt { .. } | Self::VersionSettled { .. } => Some(AuditAccount::Dealings),
+            Self::Dealt { .. } | Self::DealtCreation { .. } | Self::VersionSettled { .. } => {
+                Some(AuditAccount::Dealings)
+            }
             _ => None,
         }
     }

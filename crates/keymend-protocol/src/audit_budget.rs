@@ -106,7 +106,9 @@ impl Source {
         match event {
             AuditEvent::Refused { code, .. } => Some(Self::Refusal(*code)),
             AuditEvent::Signed { .. } => Some(Self::Signature),
-            AuditEvent::Dealt { .. } | AuditEvent::Exported { .. } => Some(Self::Dealing),
+            AuditEvent::Dealt { .. }
+            | AuditEvent::DealtCreation { .. }
+            | AuditEvent::Exported { .. } => Some(Self::Dealing),
             AuditEvent::VersionSettled { .. } => Some(Self::Supersession),
             AuditEvent::Repaired { .. } => Some(Self::Repair),
             AuditEvent::Contributed { requester, .. }

@@ -212,6 +212,9 @@ impl Context {
         if !is_refused {
             change(&mut entry);
         }
+        let old = self.keys.find_durable(&key_id);
+        let event = old.and_then(|old| describe_entry_change(key_id, old, &entry));
+        self.actions.extend(event.map(Action::AuditAhead));
         let entry = Arc::new(entry);
         let packed = PackedEntry::new(&entry);
         let certificate = self.keys.erased.find_latest(&key_id).cloned();
@@ -367,23 +370,34 @@ impl Context {
     fn record_entry_change(&mut self, key_id: KeyId, new: &PackedEntry) {
         let Some(old) = self.keys.find_durable(&key_id).cloned() else { return };
         let new = new.unpack_entry();
-        if let Some(settled) = new.get_settled().filter(|settled| {
-            old.get_floor() < Some(settled.id) && old.find_version(&settled.id.digest).is_some()
-        }) {
+        let Some(event) = describe_entry_change(key_id, &old, &new) else { return };
+        if let Some(settled) = new.get_settled() {
             self.emit_event(Event::VersionSettled(settled.record.clone()));
             // A peer that withholds each next certificate can supersede versions without end.
             let is_supersession = !settled.record.is_refresh()
                 && old.get_floor().is_some_and(|old| old.layout == settled.id.layout);
-            let (version, record) = (settled.id.number, settled.id.digest);
             let cause = if is_supersession {
                 let refresh = old.versions.iter().rfind(|held| held.record.is_refresh());
                 refresh.map(|held| Cause::from_superseded_refresh(&held.record, self.time.unix_ms))
             } else {
-                Some(Cause::from_settlement(record))
+                Some(Cause::from_settlement(settled.id.digest))
             };
-            self.record_caused_event(AuditEvent::VersionSettled { key_id, version, record }, cause);
-        } else if new.versions.is_empty() && old.get_committed().next().is_some() {
-            self.record_event(AuditEvent::Erased { key_id });
+            self.record_caused_event(event, cause);
+        } else {
+            self.record_event(event);
         }
+    }
+}
+
+/// Returns the audit event for the replacement of the durable entry `old` by `new`.
+fn describe_entry_change(key_id: KeyId, old: &KeyEntry, new: &KeyEntry) -> Option<AuditEvent> {
+    match new.get_settled().map(|settled| settled.id) {
+        Some(id) => {
+            (old.get_floor() < Some(id) && old.find_version(&id.digest).is_some()).then_some(
+                AuditEvent::VersionSettled { key_id, version: id.number, record: id.digest },
+            )
+        }
+        None => (new.versions.is_empty() && old.get_committed().next().is_some())
+            .then_some(AuditEvent::Erased { key_id }),
     }
 }

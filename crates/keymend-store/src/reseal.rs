@@ -2,10 +2,12 @@
 //!
 //! The sealed files are copied to a staging directory whose name identifies the new key. The
 //! replacement of the identity file commits the change. Whoever opens the directory next installs
-//! the copies of its own key, and removes any others.
+//! the copies of its own key, and overwrites the files that they replace, or any other copies.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
 use std::num::NonZeroUsize;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use zeroize::Zeroizing;
@@ -21,6 +23,8 @@ use crate::{
 };
 
 const STAGING_PREFIX: &str = "resealed-";
+/// Precedes the name of each hard link in the staging directory to a file that the reseal replaces.
+const REPLACED_PREFIX: &str = "replaced-";
 /// Bounds the memory of one write.
 const BATCH_LENGTH: usize = 4096;
 
@@ -38,7 +42,8 @@ pub fn reseal_directory(
     }
     let staging_path = path.join(get_staging_name(&header));
     let record_count = copy_sealed_files(&directory, &staging_path, new_key)
-        .inspect_err(|_| drop(fs::remove_dir_all(&staging_path)))?;
+        .and_then(|count| link_replaced_files(&staging_path, path).map(|()| count))
+        .inspect_err(|_| drop(erase_directory(&staging_path)))?;
     let identity_path = staging_path.join(IDENTITY_FILE_NAME);
     let identity = fs::read(&identity_path).add_context("read", &identity_path)?;
     write_atomically(&path.join(IDENTITY_FILE_NAME), &identity)?;
@@ -63,7 +68,7 @@ pub(crate) fn finish_reseal(
         if name == get_staging_name(header) {
             install_files(&staging_path, path)?;
         }
-        fs::remove_dir_all(&staging_path).add_context("remove", &staging_path)?;
+        erase_directory(&staging_path)?;
         sync_parent_directory(&staging_path)?;
     }
     Ok(())
@@ -73,9 +78,43 @@ fn get_staging_name(header: &FileHeader) -> String {
     format!("{STAGING_PREFIX}{}", const_hex::encode(header.key_check))
 }
 
+/// Durably gives each file in `path` that has a copy in `staging_path` a second name there, so that
+/// its blocks stay allocated until they are overwritten.
+fn link_replaced_files(staging_path: &Path, path: &Path) -> Result<(), StoreError> {
+    for copy_path in list_directory(staging_path)? {
+        let name = copy_path.file_name().unwrap_or_default();
+        let link_path = staging_path.join(format!("{REPLACED_PREFIX}{}", name.display()));
+        fs::hard_link(path.join(name), &link_path).add_context("link", &link_path)?;
+    }
+    sync_parent_directory(&staging_path.join(IDENTITY_FILE_NAME))
+}
+
+/// Removes `staging_path`, after overwriting each of its files that has no other name. Another name
+/// is that of a file in use, or of an operator's backup.
+fn erase_directory(staging_path: &Path) -> Result<(), StoreError> {
+    for path in list_directory(staging_path)? {
+        let metadata = fs::symlink_metadata(&path).add_context("inspect", &path)?;
+        if metadata.is_file() && metadata.nlink() == 1 {
+            let result = File::options().write(true).open(&path).and_then(|mut file| {
+                io::copy(&mut io::repeat(0).take(metadata.len()), &mut file)?;
+                file.sync_data()
+            });
+            match result {
+                // Only a copy-on-write file system needs space for that, and it keeps the old blocks anyway.
+                Err(error) if error.kind() == ErrorKind::StorageFull => {}
+                result => result.add_context("overwrite", &path)?,
+            }
+        }
+    }
+    fs::remove_dir_all(staging_path).add_context("remove", staging_path)
+}
+
 fn install_files(staging_path: &Path, path: &Path) -> Result<(), StoreError> {
     let mut sources = list_directory(staging_path)?;
-    sources.retain(|source| !source.ends_with(IDENTITY_FILE_NAME));
+    sources.retain(|source| {
+        let name = source.file_name().unwrap_or_default().to_string_lossy();
+        name != IDENTITY_FILE_NAME && !name.starts_with(REPLACED_PREFIX)
+    });
     for source in sources {
         let target = path.join(source.file_name().unwrap_or_default());
         fs::rename(&source, &target).add_context("replace", &target)?;
@@ -124,6 +163,9 @@ fn copy_sealed_files(
         copied_store.write_batch(&Vec::from_iter(operations))?;
     }
     copied_store.sync_erasures()?;
+    if copied_store.has_header_error() {
+        return Err(create_refusal(path, "a write of the copy has failed; check the device"));
+    }
     drop(copied_store);
 
     let (copied_store, _, copied_records) = read_records(&copy)?;

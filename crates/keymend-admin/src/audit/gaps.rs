@@ -30,6 +30,8 @@ pub struct LogCoverage {
     /// compresses only a file that has a successor.
     pub closed_ends: BTreeMap<ChainHead, (PublicKey, u64)>,
     pub witnessed: WitnessedCheckpoints,
+    /// By the last checkpoint of each directory: whether one with that checkpoint has its log's end.
+    complete_ends: BTreeMap<(PublicKey, u64), bool>,
     first_checkpoints_ms: BTreeMap<PublicKey, u64>,
     last_checkpoints_ms: BTreeMap<PublicKey, u64>,
     /// The time of the signer's next checkpoint, by each result of `list_uncontinued_ends`.
@@ -45,6 +47,18 @@ impl LogCoverage {
         for (_, next_ms) in self.resumptions_ms.range_mut((signer, 0)..(signer, time_ms)) {
             *next_ms = time_ms.min(*next_ms);
         }
+    }
+
+    /// Notes whether a directory whose last checkpoint is `last_checkpoint` has all later events.
+    pub fn add_directory_end(&mut self, last_checkpoint: (PublicKey, u64), is_complete: bool) {
+        *self.complete_ends.entry(last_checkpoint).or_default() |= is_complete;
+    }
+
+    /// Returns the period after the last checkpoint of `signer`, if the directories lack its events.
+    fn find_missing_end(&self, signer: &PublicKey) -> Option<MissingPeriod> {
+        let time_ms = *self.last_checkpoints_ms.get(signer)?;
+        let is_complete = *self.complete_ends.get(&(*signer, time_ms))?;
+        (!is_complete).then_some(MissingPeriod { start_ms: Some(time_ms), end_ms: None })
     }
 
     /// Returns the last checkpoint before each absent successor of a compressed file.
@@ -96,7 +110,8 @@ impl LogCoverage {
     }
 
     /// T4: describes the logs that lack lines since `since_ms`, if they can be those of all 3 signers of
-    /// a signature. One must precede a replacement or a restore, or lack a checkpoint that a peer has.
+    /// a signature. One must precede a replacement or a restore, or lack its end or a checkpoint that a
+    /// peer has.
     pub fn describe_absent_logs(
         &self,
         state: &ClusterState,
@@ -110,6 +125,7 @@ impl LogCoverage {
             let replaced_at_ms = end_times.get(public_key).copied();
             let is_absent = !self.first_checkpoints_ms.contains_key(public_key);
             let mut periods = self.witnessed.list_missing_periods(public_key);
+            periods.extend(self.find_missing_end(public_key));
             periods.retain(|period| period.start_ms < Some(until_ms.unwrap_or(u64::MAX)));
             for MissingPeriod { start_ms, end_ms } in &periods {
                 if let (Some(start_ms), None) = (start_ms, end_ms.or(replaced_at_ms)) {
@@ -138,8 +154,8 @@ impl LogCoverage {
         let remedies = Vec::from_iter(remedies.into_iter().flatten());
         (node_ids.len() >= THRESHOLD && !remedies.is_empty()).then(|| {
             format!(
-                "logs of nodes {} are absent or lack their newest file or other lines, as after a \
-                 replacement, a removal, a restore or an earlier copy; add their files, or pass {}",
+                "logs of nodes {} are absent or lack their newest file or other lines, or .ring, as \
+                 after a replacement, a removal, a restore or an earlier copy; add their files, or pass {}",
                 format_list(&node_ids),
                 remedies.join(" and ")
             )

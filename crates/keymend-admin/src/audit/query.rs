@@ -163,6 +163,7 @@ impl Query<'_> {
         let (mut unsigned_events, mut segments) = (Vec::new(), Vec::<Segment>::new());
         let (mut is_full, mut last_checkpoint, mut last_file_end) = (false, None, None);
         let (mut runs, mut run) = (Vec::new(), None::<CheckpointRun>);
+        let mut has_end = true;
         let is_closed = list_log_files(directory)
             .is_ok_and(|files| files.last().is_some_and(AuditFile::is_compressed));
         self.read_signed_log(directory, |entry| match entry {
@@ -179,12 +180,13 @@ impl Query<'_> {
                     self.coverage.lock().witnessed.add_peer_checkpoint(&witnessed);
                 }
             }
+            LogEntry::MissingEnd => has_end = false,
             LogEntry::Restart => runs.extend(run.take()),
             LogEntry::Checkpoint((node_id, signer), time_ms, sequence) => {
                 runs.extend(run.take_if(|run| run.signer != signer));
                 run.get_or_insert(CheckpointRun::new(signer, sequence, time_ms))
                     .add_checkpoint(sequence, time_ms);
-                self.rows.lock().add_witness(node_id, unsigned_events.drain(..));
+                self.rows.lock().add_witness(index, node_id, unsigned_events.drain(..));
                 self.coverage.lock().add_checkpoint(signer, time_ms);
                 last_checkpoint = Some((signer, time_ms));
                 if let Some(segment) = segments.last_mut() {
@@ -210,6 +212,7 @@ impl Query<'_> {
         let mut coverage = self.coverage.lock();
         coverage.witnessed.add_runs(runs.into_iter().chain(run));
         coverage.closed_ends.extend(last_file_end.zip(last_checkpoint).filter(|_| is_closed));
+        last_checkpoint.into_iter().for_each(|last| coverage.add_directory_end(last, has_end));
         // Each further segment follows an error.
         coverage.segments.extend(segments.into_iter().take(1));
     }
@@ -310,7 +313,8 @@ pub fn find_named_clients(state: &ClusterState, name: &str) -> Result<BTreeSet<P
     Ok(public_keys)
 }
 
-/// Adds each audit file that is not read because of its name to `problems`.
+/// Adds each unreadable entry below a root, and each audit file that is not read because of its name,
+/// to `problems`.
 fn find_log_directories(
     roots: &[PathBuf],
     problems: &mut BTreeSet<String>,
@@ -323,7 +327,13 @@ fn find_log_directories(
             entry.file_type().is_dir() && entry.file_name() != "lost+found"
         };
         for entry in entries.filter_entry(is_searched) {
-            let path = entry?.into_path();
+            let path = match entry {
+                Err(error) if error.depth() > 0 => {
+                    problems.insert(error.to_string().replace(char::is_control, " "));
+                    continue;
+                }
+                entry => entry?.into_path(),
+            };
             problems.extend(list_misnamed_files(&path)?.iter().map(|file| {
                 format!("{file:?} was not read; give it its original name in a separate directory")
             }));

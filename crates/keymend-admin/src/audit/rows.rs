@@ -111,6 +111,8 @@ pub struct Row {
     logged_by: BTreeSet<NodeId>,
     /// The other nodes whose verified checkpoints cover an `authorized` event.
     authorized_by: BTreeSet<NodeId>,
+    /// The other nodes whose directories have an event, which no checkpoint covers.
+    pending_by: BTreeSet<NodeId>,
     release: Release,
 }
 
@@ -166,11 +168,18 @@ pub struct RowSet {
     period_ms: Range<u64>,
     /// The requests with an event in `period_ms`.
     selected_count: usize,
+    /// The node that signed the last checkpoint of a log, by the index of that log.
+    log_owners: BTreeMap<usize, NodeId>,
 }
 
 impl RowSet {
     pub fn new(period_ms: Range<u64>) -> Self {
-        Self { requests: BTreeMap::new(), period_ms, selected_count: 0 }
+        Self {
+            requests: BTreeMap::new(),
+            period_ms,
+            selected_count: 0,
+            log_owners: BTreeMap::new(),
+        }
     }
 
     pub fn add_event(
@@ -212,12 +221,14 @@ impl RowSet {
         UnsignedEvent(key, cosigners, is_released)
     }
 
-    /// Notes that a checkpoint of `node_id` covers `signed_events`.
+    /// Notes that a checkpoint of `node_id` in the log with `log_index` covers `signed_events`.
     pub fn add_witness(
         &mut self,
+        log_index: usize,
         node_id: NodeId,
         signed_events: impl Iterator<Item = UnsignedEvent>,
     ) {
+        self.log_owners.insert(log_index, node_id);
         for UnsignedEvent(key, cosigners, is_released) in signed_events {
             let events = self.requests.entry(key).or_default();
             let node_ids =
@@ -243,6 +254,9 @@ impl RowSet {
                 policy_cosigners.contains(key) || witnesses.len() >= THRESHOLD
             });
             let cosigners: Vec<_> = cosigners.map(|(key, _)| const_hex::encode(key.0)).collect();
+            let owners = events.times_ms.keys().filter_map(|index| self.log_owners.get(index));
+            let pending_by = &BTreeSet::from_iter(owners.copied())
+                - &(&events.logged_by | &events.authorized_by);
             for (event, verification) in events.variants {
                 let client = state.get_clients().get(&event.client);
                 rows.push(Row {
@@ -252,6 +266,7 @@ impl RowSet {
                     verification,
                     logged_by: events.logged_by.clone(),
                     authorized_by: &events.authorized_by - &events.logged_by,
+                    pending_by: pending_by.clone(),
                     release: events.release,
                 });
             }
@@ -294,9 +309,13 @@ impl fmt::Display for Row {
         if !self.cosigners.is_empty() {
             write!(formatter, " cosigners={}", self.cosigners.join(","))?;
         }
-        let join_ids = |node_ids: &BTreeSet<NodeId>| {
-            Vec::from_iter(node_ids.iter().map(NodeId::to_string)).join(",")
+        let join_ids = |node_ids: &BTreeSet<NodeId>| match node_ids.is_empty() {
+            true => "none".to_owned(),
+            false => Vec::from_iter(node_ids.iter().map(NodeId::to_string)).join(","),
         };
+        if !self.pending_by.is_empty() {
+            write!(formatter, " pending_by={}", join_ids(&self.pending_by))?;
+        }
         if !self.authorized_by.is_empty() {
             write!(formatter, " authorized_by={}", join_ids(&self.authorized_by))?;
         }

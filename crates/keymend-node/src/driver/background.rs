@@ -25,8 +25,15 @@ impl Driver {
 
     /// Reports the outcome of every finished write, without waiting for a slice.
     pub(super) fn finish_writes(&mut self) {
-        for (write_id, is_durable) in self.background.write_outcomes.drain(..) {
+        while !self.background.write_outcomes.is_empty() {
+            self.finish_next_write();
+        }
+    }
+
+    fn finish_next_write(&mut self) {
+        if let Some((write_id, is_durable)) = self.background.write_outcomes.pop_front() {
             self.node.handle_write_finished(write_id, is_durable);
+            self.services.audit.finish_write(write_id);
         }
     }
 
@@ -39,9 +46,7 @@ impl Driver {
             if let Some(completion) = self.background.completions.pop_front() {
                 self.handle_completion(completion);
             }
-            if let Some((write_id, is_durable)) = self.background.write_outcomes.pop_front() {
-                self.node.handle_write_finished(write_id, is_durable);
-            }
+            self.finish_next_write();
             match self.links.pop_background_frame() {
                 Some((link_id, Ok(frame))) => self.node.handle_frame(link_id, frame),
                 Some((link_id, Err(error))) => self.drop_link(link_id, &error),

@@ -306,6 +306,7 @@ impl Driver {
         self.node.handle_audit_durable(self.services.audit.poll_progress());
         self.execute_actions();
         self.services.audit.submit_events(now, false);
+        self.services.audit.release_write_ahead_events();
     }
 
     fn execute_action(&mut self, action: Action) {
@@ -316,6 +317,9 @@ impl Driver {
             Action::AccessCatalog(job) => self.services.catalog.submit_job(job),
             Action::Respond { handle, result } => self.requests.add_result(handle, result),
             Action::Audit(event) => self.record_event(event),
+            Action::AuditAhead(event) => {
+                self.services.audit.record_event_ahead(self.unix_ms, event)
+            }
             Action::BypassAuditLog { unreplicated_count } => {
                 self.services.metrics.audit_unreplicated_events.inc_by(unreplicated_count);
                 self.services.audit.bypass_log(unreplicated_count);
@@ -409,7 +413,8 @@ impl Driver {
         self.scheduler.submit_remaining_jobs(|| self.node.has_concurrent_recoveries());
         if !self.writes.is_empty() && (self.pacer.get_commit_time() <= now || self.is_stopping) {
             self.pacer.record_commit(now);
-            self.services.store.submit_writes(std::mem::take(&mut self.writes));
+            let events = self.services.audit.take_write_ahead_events();
+            self.services.store.submit_writes(std::mem::take(&mut self.writes), events);
         }
     }
 

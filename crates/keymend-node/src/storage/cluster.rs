@@ -96,7 +96,7 @@ pub(crate) struct ClusterStore {
     /// previous process may not have synced.
     needs_rewrite: bool,
     /// C4: the format that the cluster version allows.
-    directory_format: u32,
+    pub directory_format: u32,
     /// The changes that only the cluster file had at the start. The audit log needs them.
     pub file_changes: Vec<SignedChange>,
     /// False if the start has failed to store its state, so that a power loss can undo a part of it.
@@ -105,24 +105,30 @@ pub(crate) struct ClusterStore {
 
 impl ClusterStore {
     /// Merges the state of the cluster file into the stored state, and stores the result.
+    #[cfg(test)]
     pub fn load_state(
         directory: &DataDirectory,
         file: impl Into<StartFile>,
     ) -> Result<(Self, ClusterState), NodeError> {
         let (mut store, state) = Self::read_state(directory, file)?;
-        let result = if store.needs_rewrite {
-            store.rewrite_state(directory).inspect_err(|_| store.is_loaded_state_durable = false)
+        store.store_loaded_state(directory);
+        Ok((store, state))
+    }
+
+    /// Stores the result of [`Self::read_state`].
+    pub fn store_loaded_state(&mut self, directory: &DataDirectory) {
+        let result = if self.needs_rewrite {
+            self.rewrite_state(directory).inspect_err(|_| self.is_loaded_state_durable = false)
         } else {
-            directory.raise_format(store.directory_format)
+            directory.raise_format(self.directory_format)
         };
         // A node with a full disk still helps with repairs, so it starts.
         if let Err(error) = result {
             tracing::error!(%error, "cannot store the cluster state");
         }
-        Ok((store, state))
     }
 
-    /// Like [`Self::load_state`], but stores nothing.
+    /// Merges the state of the cluster file into the stored state, and stores nothing.
     ///
     /// C1: a damaged file is like an old disk (T3), but an intact one is never skipped or overwritten.
     pub fn read_state(
@@ -225,7 +231,7 @@ impl ClusterStore {
     }
 }
 
-fn select_directory_format(cluster_version: &Version) -> u32 {
+pub(super) fn select_directory_format(cluster_version: &Version) -> u32 {
     let is_allowed = |release: &&str| *cluster_version >= release.parse().expect("it is a version");
     BASE_DIRECTORY_FORMAT + DIRECTORY_FORMAT_RELEASES.into_iter().filter(is_allowed).count() as u32
 }

@@ -12,8 +12,8 @@ mod writer;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-pub(crate) use audit::AuditWriter;
 pub use audit::{AUDIT_WARNING_DAYS, AuditCapacity};
+pub(crate) use audit::{AuditWriter, WriteAheadRing};
 pub use catalog::store_catalog_rows;
 pub(crate) use catalog::{CatalogThread, is_importing_rows};
 pub use cluster::read_starting_state;

@@ -11,7 +11,7 @@ use keymend_protocol::{KeyId, WriteId};
 use keymend_store::StoreError;
 
 use super::damage::DamageTracker;
-use super::{JoinGuard, StoredData};
+use super::{JoinGuard, StoredData, WriteAheadRing};
 use crate::NodeError;
 use crate::driver::{Event, EventSender};
 use crate::metrics::Metrics;
@@ -24,8 +24,14 @@ const SCRUB_SLICE_BYTES: usize = 256 * 1024;
 
 /// Sends writes to the storage thread. Dropping it waits for the submitted writes.
 pub(crate) struct StoreWriter {
-    sender: Sender<Vec<(WriteId, Write)>>,
+    sender: Sender<Batch>,
     _thread: JoinGuard,
+}
+
+struct Batch {
+    writes: Vec<(WriteId, Write)>,
+    /// T4: the audit events that are durable before `writes`.
+    events: Vec<Arc<[u8]>>,
 }
 
 /// A change of the data directory.
@@ -38,6 +44,7 @@ pub(crate) enum Write {
 
 struct StorageThread {
     data: StoredData,
+    write_ahead_ring: WriteAheadRing,
     events: EventSender,
     metrics: Arc<Metrics>,
     scrub_interval: Duration,
@@ -53,6 +60,7 @@ impl StoreWriter {
     /// Starts the thread. Loading has verified every record, so the first scrub waits an interval.
     pub fn start_thread(
         data: StoredData,
+        write_ahead_ring: WriteAheadRing,
         scrub_interval: Duration,
         events: EventSender,
         metrics: Arc<Metrics>,
@@ -60,6 +68,7 @@ impl StoreWriter {
         let (sender, receiver) = mpsc::channel();
         let thread = StorageThread {
             data,
+            write_ahead_ring,
             damage: DamageTracker::default(),
             is_restoring: false,
             events,
@@ -72,25 +81,30 @@ impl StoreWriter {
         Ok(Self { sender, _thread })
     }
 
-    /// Queues `writes`. Each one is reported by an [`Event::WritesFinished`].
-    pub fn submit_writes(&self, writes: Vec<(WriteId, Write)>) {
-        self.sender.send(writes).expect("the storage thread runs until its sender is dropped");
+    /// Queues `writes` behind their audit `events`. Each write is reported by an [`Event::WritesFinished`].
+    pub fn submit_writes(&self, writes: Vec<(WriteId, Write)>, events: Vec<Arc<[u8]>>) {
+        let result = self.sender.send(Batch { writes, events });
+        assert!(result.is_ok(), "the storage thread runs until its sender is dropped");
     }
 }
 
 impl StorageThread {
-    fn run_loop(mut self, receiver: &Receiver<Vec<(WriteId, Write)>>) {
+    fn run_loop(mut self, receiver: &Receiver<Batch>) {
         let mut next_maintenance = Instant::now() + MAINTENANCE_INTERVAL;
         loop {
             match receiver.recv_timeout(next_maintenance.saturating_duration_since(Instant::now()))
             {
                 Ok(mut batch) => {
-                    while batch.len() < MAX_BATCH_LENGTH
-                        && let Ok(writes) = receiver.try_recv()
+                    while batch.writes.len() < MAX_BATCH_LENGTH
+                        && let Ok(Batch { writes, events }) = receiver.try_recv()
                     {
-                        batch.extend(writes);
+                        batch.writes.extend(writes);
+                        batch.events.extend(events);
                     }
-                    self.commit_batch(&batch);
+                    if let Some((write_id, _)) = batch.writes.last() {
+                        self.write_ahead_ring.write_events(*write_id, &batch.events);
+                    }
+                    self.commit_batch(&batch.writes);
                 }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return self.sync_erasures(),
@@ -98,6 +112,7 @@ impl StorageThread {
             if Instant::now() >= next_maintenance {
                 self.has_logged_failure = false;
                 self.sync_erasures();
+                self.write_ahead_ring.remove_logged_file();
                 self.advance_scrub();
                 self.erase_damage();
                 next_maintenance = Instant::now() + MAINTENANCE_INTERVAL;

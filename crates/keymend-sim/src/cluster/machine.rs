@@ -268,7 +268,7 @@ impl Cluster {
                     self.record_observation(machine_id, Observation::Audited(event.clone()));
                     self.machines[machine_id.0].audit_events.push(event);
                 }
-                Action::LogRequest { .. } => {}
+                Action::AuditAhead(_) | Action::LogRequest { .. } => {}
                 Action::Exit => has_exited = true,
             }
         }

@@ -158,22 +158,20 @@ impl AuditFile {
     }
 
     /// Makes the plain form durable, also if an earlier sync has failed and left its pages clean.
+    /// Fails only if the volume takes no copy of it either.
     pub(super) fn repeat_writes(&self) -> Result<(), StoreError> {
         let path = &self.plain_path;
-        let result = File::options().read(true).write(true).open(path).and_then(|mut file| {
-            let mut content = Vec::new();
-            file.read_to_end(&mut content)?;
+        // An operator can move a closed file at any time. The cache has no copy of an unreadable one.
+        let Ok(content) = fs::read(path) else { return Ok(()) };
+        let result = File::options().read(true).write(true).open(path).and_then(|file| {
             file.write_all_at(&content, 0)?;
             file.sync_data()
         });
-        match result {
-            // An operator can move a closed file at any time, and the log never makes one read-only.
-            Err(error)
-                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) =>
-            {
-                Ok(())
-            }
-            result => result.add_context("rewrite", path),
+        match result.map_err(|error| error.kind()) {
+            // The log never makes a file read-only.
+            Ok(()) | Err(ErrorKind::NotFound | ErrorKind::PermissionDenied) => Ok(()),
+            // The compressed form takes other blocks, and less space.
+            Err(_) => self.compress(),
         }
     }
 

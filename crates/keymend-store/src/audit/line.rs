@@ -44,6 +44,9 @@ pub(super) struct CheckpointBody {
     pub(super) public_key: [u8; 32],
     #[serde(with = "const_hex::serde::no_prefix")]
     pub(super) signature: [u8; 64],
+    /// Whether the writer stopped after this line. If it did not, its directory has a ring.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) is_final: Option<bool>,
 }
 
 /// A checkpoint with its position, which verifies without the log.
@@ -68,9 +71,9 @@ impl Checkpoint {
         ChainHead { sequence, previous_hash }.encode_checkpoint_message(time_ms)
     }
 
-    pub(super) fn encode_body(&self) -> Vec<u8> {
+    pub(super) fn encode_body(&self, is_final: Option<bool>) -> Vec<u8> {
         let Self { time_ms, public_key, signature, .. } = *self;
-        encode_body(&CheckpointBody { time_ms, public_key, signature })
+        encode_body(&CheckpointBody { time_ms, public_key, signature, is_final })
     }
 }
 
@@ -139,6 +142,12 @@ impl<'a> Line<'a> {
 /// Removes the terminator, and the whitespace and byte order mark that an editor can add.
 pub(super) fn trim_line(bytes: &[u8]) -> &[u8] {
     bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii()
+}
+
+/// Returns the time of `event`, and the text after it.
+pub(super) fn split_event_time(event: &str) -> Option<(u64, &str)> {
+    let (time_ms, members) = event.strip_prefix("{\"time_ms\":")?.split_once(',')?;
+    Some((time_ms.parse().ok()?, members))
 }
 
 pub(super) fn encode_body(body: &impl Serialize) -> Vec<u8> {

@@ -1,6 +1,6 @@
 //! The writer of the audit log.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::File;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -9,10 +9,11 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use super::files::scan_directory;
 use super::line::{
     CHECKPOINT_KIND, ChainHead, Checkpoint, EVENT_KIND, Line, RESTART_KIND, RestartBody,
-    encode_body,
+    encode_body, split_event_time,
 };
 use super::open_file::OpenFile;
-use super::{AuditFile, SyncJob, count_free_bytes, list_log_files, read_ring_events};
+use super::ring::{create_empty_ring, get_ring_path, set_aside_ring};
+use super::{AuditFile, RingContent, SyncJob, count_free_bytes, list_log_files, read_ring};
 use crate::StoreError;
 use crate::directory_lock::DirectoryLock;
 use crate::error::IoContext;
@@ -30,6 +31,8 @@ pub struct AuditLog {
     signer: CheckpointSigner,
     /// See [`Self::set_signing`].
     is_signing: bool,
+    /// The `is_final` of the next checkpoint. See [`Self::enable_end_marks`].
+    is_final: Option<bool>,
     pub(super) current_file: OpenFile,
     is_resumed: bool,
     /// The closed files that await a sync, oldest first.
@@ -62,6 +65,14 @@ impl Default for AuditOptions {
     fn default() -> Self {
         Self { max_file_size: 16 << 20, max_file_count: None, min_free_bytes: 256 << 20 }
     }
+}
+
+/// The result of [`AuditLog::replay_ring`].
+pub struct RingReplay {
+    /// The number of events that the log lacked.
+    pub event_count: usize,
+    /// The new path of a ring that could not be read completely, and the error.
+    pub unreadable_ring: Option<(PathBuf, StoreError)>,
 }
 
 type SignFunction = dyn FnMut(&[u8]) -> [u8; 64] + Send;
@@ -118,6 +129,7 @@ impl AuditLog {
             options,
             signer,
             is_signing: true,
+            is_final: None,
             current_file,
             is_resumed,
             unsynced_files: Vec::new(),
@@ -152,24 +164,37 @@ impl AuditLog {
         Ok(())
     }
 
-    /// Appends the events in the ring of an earlier process that the open file lacks, and returns their
-    /// number. The ring may be removed after the next sync.
-    pub fn replay_ring(&mut self) -> Result<usize, StoreError> {
-        self.append_missing_events(read_ring_events(&self.directory)?)
+    /// Appends the events in the ring of an earlier process that the open file lacks. The ring may be
+    /// removed after the next sync. One that cannot be read completely is set aside.
+    pub fn replay_ring(&mut self) -> Result<RingReplay, StoreError> {
+        let RingContent { events, error, .. } = read_ring(&get_ring_path(&self.directory));
+        let event_count = self.append_missing_events(events)?;
+        let set_aside = |error| set_aside_ring(&self.directory).map(|path| (path, error));
+        let unreadable_ring = error.map(set_aside).transpose()?;
+        // Without this file, a reader only reports that the log can be incomplete.
+        drop(create_empty_ring(&self.directory));
+        Ok(RingReplay { event_count, unreadable_ring })
     }
 
     /// Appends those of an earlier process's `events` that the open file lacks, and returns their number.
-    pub fn append_missing_events(&mut self, mut events: Vec<String>) -> Result<usize, StoreError> {
+    /// The file can have an event with a later time, because a copy can precede the event itself.
+    pub fn append_missing_events(&mut self, events: Vec<String>) -> Result<usize, StoreError> {
+        fn split_event(event: &str) -> (&str, u64) {
+            split_event_time(event).map_or((event, 0), |(time_ms, members)| (members, time_ms))
+        }
         if events.is_empty() {
             return Ok(0);
         }
         let OpenFile { content, name, .. } = &self.current_file;
         let content = content.restore_content().add_context("restore", &name.plain_path)?;
         let lines = content.split(|byte| *byte == b'\n').filter_map(Line::parse);
-        let logged_events: HashSet<_> = lines.map(|line| line.body).collect();
-        events.retain(|event| {
-            !logged_events.contains(event.as_str()) && is_single_line_object(event.as_bytes())
-        });
+        let mut times_ms: HashMap<_, _> = lines.map(|line| split_event(line.body)).collect();
+        let events = Vec::from_iter(events.iter().map(String::as_str).filter(|&event| {
+            let (members, time_ms) = split_event(event);
+            let is_missing = times_ms.get(members) < Some(&time_ms);
+            times_ms.extend(is_missing.then_some((members, time_ms)));
+            is_missing && is_single_line_object(event.as_bytes())
+        }));
         if !events.is_empty() {
             // No signature covered these events while the node was stopped.
             let body =
@@ -191,12 +216,29 @@ impl AuditLog {
         self.excess_files.drain(..).try_for_each(|file| file.remove())
     }
 
+    /// Makes each later checkpoint say whether it is the final one. The caller then keeps a ring from
+    /// [`Self::replay_ring`] to [`Self::write_final_checkpoint`], so a reader notices an incomplete copy.
+    pub fn enable_end_marks(&mut self) {
+        self.is_final = Some(false);
+    }
+
+    /// Like [`Self::write_checkpoint`], for the last line of this process.
+    pub fn write_final_checkpoint(&mut self) -> Result<(), StoreError> {
+        let is_marked = self.is_final.is_some();
+        self.has_unsigned_lines |= is_marked;
+        self.is_final = is_marked.then_some(true);
+        let result = self.write_checkpoint();
+        self.is_final = is_marked.then_some(false);
+        result
+    }
+
     /// Signs all earlier lines, without a sync. Does nothing if no line is unsigned.
     pub fn append_checkpoint(&mut self) -> Result<(), StoreError> {
         self.restore_changed_file()?;
         if self.has_unsigned_lines && self.is_signing {
             let checkpoint = self.sign_checkpoint();
-            self.current_file.append_lines(CHECKPOINT_KIND, [&*checkpoint.encode_body()])?;
+            self.current_file
+                .append_lines(CHECKPOINT_KIND, [&*checkpoint.encode_body(self.is_final)])?;
             (self.has_unsigned_lines, self.last_checkpoint) = (false, Some(checkpoint));
         }
         Ok(())
@@ -350,7 +392,7 @@ impl AuditLog {
         // The new file verifies by itself, once its predecessors are archived. Signatures wait for
         // each write, so this checkpoint shares that of the first events.
         if self.is_signing {
-            let body = self.sign_checkpoint().encode_body();
+            let body = self.sign_checkpoint().encode_body(self.is_final);
             let OpenFile { head, content, .. } = &mut self.current_file;
             head.append_line(CHECKPOINT_KIND, &body, &mut content.tail);
         }

@@ -13,8 +13,11 @@ mod verify;
 
 pub use self::files::{AuditFile, count_free_bytes, list_log_files, list_misnamed_files};
 pub use self::line::{ChainHead, Checkpoint};
-pub use self::log::{AuditLog, AuditOptions, CheckpointSigner};
-pub use self::ring::{MAX_RING_BYTES, Ring, RingFile, RingWrite, read_ring_events, remove_ring};
+pub use self::log::{AuditLog, AuditOptions, CheckpointSigner, RingReplay};
+pub use self::ring::{
+    MAX_RING_BYTES, RING_EXTENSION, Ring, RingContent, RingFile, RingWrite, list_named_rings,
+    read_ring, read_ring_events, remove_ring,
+};
 pub use self::sync_job::SyncJob;
 pub use self::verify::{BreakReason, LogEntry, VerifyError, VerifyReport, read_log, verify_log};
 

@@ -6,15 +6,16 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
 
+use super::line::split_event_time;
 use crate::StoreError;
 use crate::error::IoContext;
-use crate::file::{is_same_file, remove_file_if_present};
+use crate::file::{is_same_file, list_directory, remove_file_if_present, sync_parent_directory};
 #[cfg(target_os = "linux")]
 use crate::watched_file::writer_watch::WriterWatch;
 
@@ -29,6 +30,8 @@ const SEGMENT_BYTES: usize = 256 << 10;
 pub const MAX_RING_BYTES: usize = 32 * SEGMENT_BYTES;
 /// With this many segments in use, the log should be synced.
 const SYNC_SEGMENT_COUNT: usize = 4;
+/// The extension of the rings that [`list_named_rings`] finds.
+pub const RING_EXTENSION: &str = "audit-ring";
 
 /// The ring of one process. Only [`Self::create`] and [`RingFile`] access the volume.
 pub struct Ring {
@@ -84,18 +87,37 @@ impl RingFile {
         }
         !is_same_file(&self.file, &self.path)
     }
+
+    /// Removes the file, whose events must be durable in the log.
+    pub fn remove(self) -> Result<(), StoreError> {
+        remove_file_if_present(&self.path)
+    }
 }
 
 impl Ring {
     /// Replaces the ring in `directory`, whose events must be durable in the log, with an empty one.
     /// [`super::SyncJob::include_ring`] must precede the first write.
     pub fn create(directory: &Path) -> Result<(Self, RingFile), StoreError> {
-        remove_ring(directory)?;
+        // A reader takes a directory without a ring for an incomplete copy.
         let path = get_ring_path(directory);
+        Self::create_file(&path.with_added_extension("tmp"), path)
+    }
+
+    /// Durably creates a ring in `directory` that replaces no other. [`list_named_rings`] finds it.
+    pub fn create_named(directory: &Path) -> Result<(Self, RingFile), StoreError> {
+        let path = generate_ring_path(directory, "events");
+        let (ring, file) = Self::create_file(&path, path.clone())?;
+        sync_parent_directory(&path).inspect_err(|_| drop(fs::remove_file(&path)))?;
+        Ok((ring, file))
+    }
+
+    fn create_file(temporary_path: &Path, path: PathBuf) -> Result<(Self, RingFile), StoreError> {
+        remove_file_if_present(temporary_path)?;
         let mut options = OpenOptions::new();
         let flags = rustix::fs::OFlags::DSYNC.bits() as i32;
         options.write(true).create_new(true).mode(0o600).custom_flags(flags);
-        let file = Arc::new(options.open(&path).add_context("create", &path)?);
+        let file = Arc::new(options.open(temporary_path).add_context("create", &path)?);
+        fs::rename(temporary_path, &path).add_context("create", &path)?;
         // Without `O_DIRECT`, which some file systems refuse, a write only takes longer.
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fcntl_setfl(&*file, rustix::fs::OFlags::DIRECT);
@@ -189,6 +211,29 @@ pub(super) fn get_ring_path(directory: &Path) -> PathBuf {
     directory.join(".ring")
 }
 
+fn generate_ring_path(directory: &Path, prefix: &str) -> PathBuf {
+    directory.join(format!("{prefix}-{:016x}.{RING_EXTENSION}", rand::random::<u64>()))
+}
+
+/// Returns the rings in `directory` that [`Ring::create_named`] has created, or that a start could
+/// not read.
+pub fn list_named_rings(directory: &Path) -> Result<Vec<PathBuf>, StoreError> {
+    let mut paths = list_directory(directory)?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == RING_EXTENSION));
+    Ok(paths)
+}
+
+/// Renames the ring in `directory`, so that no new one replaces it.
+pub(super) fn set_aside_ring(directory: &Path) -> Result<PathBuf, StoreError> {
+    let (path, target) = (get_ring_path(directory), generate_ring_path(directory, "unreadable"));
+    fs::rename(&path, &target).add_context("rename", &path).map(|()| target)
+}
+
+/// Creates an empty ring in `directory`, unless that has one.
+pub(super) fn create_empty_ring(directory: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create_new(true).mode(0o600).open(get_ring_path(directory))
+}
+
 /// Removes the ring in `directory`, whose events must be durable in the log.
 pub fn remove_ring(directory: &Path) -> Result<(), StoreError> {
     remove_file_if_present(&get_ring_path(directory))
@@ -205,25 +250,52 @@ fn parse_record(bytes: &[u8]) -> Option<(u64, u64, &str)> {
     Some((last_number, logged_number, str::from_utf8(events).ok().filter(|_| is_intact)?))
 }
 
-/// Returns the events in the ring of `directory` that its log may lack, oldest first.
-pub fn read_ring_events(directory: &Path) -> Result<Vec<String>, StoreError> {
-    let path = get_ring_path(directory);
-    let content = match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        result => result.add_context("read", &path)?,
+/// What the readable records of a ring have.
+#[derive(Default)]
+pub struct RingContent {
+    /// The events that the log may lack, oldest first.
+    pub events: Vec<String>,
+    /// The first error of a read. The ring can then have further events.
+    pub error: Option<StoreError>,
+    /// The log has synced an event of this or a later time.
+    pub(super) logged_time_ms: Option<u64>,
+}
+
+/// Reads the ring at `path`. An unreadable block hides only its own record, and an absent file is empty.
+pub fn read_ring(path: &Path) -> RingContent {
+    let mut content = Vec::new();
+    let result = match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|file| {
+            content.resize((file.metadata()?.len() as usize).min(MAX_RING_BYTES), 0);
+            let blocks = (0..).step_by(BLOCK_BYTES).zip(content.chunks_mut(BLOCK_BYTES));
+            blocks
+                .map(|(offset, block)| file.read_exact_at(block, offset))
+                .fold(Ok(()), Result::and)
+        }),
     };
     let offsets = (0..content.len()).step_by(BLOCK_BYTES);
     let mut records: Vec<_> = offsets.filter_map(|start| parse_record(&content[start..])).collect();
     let logged_number = records.iter().map(|record| record.1).max().unwrap_or(0);
-    records.retain(|record| record.0 > logged_number);
     records.sort_by_key(|record| record.0);
-    Ok(records.iter().flat_map(|record| record.2.lines()).map(String::from).collect())
+    let (logged, unlogged) =
+        records.split_at(records.partition_point(|record| record.0 <= logged_number));
+    RingContent {
+        events: unlogged.iter().flat_map(|record| record.2.lines()).map(String::from).collect(),
+        error: result.add_context("read", path).err(),
+        // The later events of a record can follow its last numbered one.
+        logged_time_ms: logged.last().and_then(|record| Some(split_event_time(record.2)?.0)),
+    }
+}
+
+/// Returns the events in the ring of `directory` that its log may lack, oldest first.
+pub fn read_ring_events(directory: &Path) -> Result<Vec<String>, StoreError> {
+    let RingContent { events, error, .. } = read_ring(&get_ring_path(directory));
+    error.map_or(Ok(events), Err)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::FileExt;
-
     use super::*;
     use crate::audit::{AuditLog, AuditOptions, CheckpointSigner, verify_log};
 
@@ -284,7 +356,7 @@ mod tests {
         let writer = File::options().write(true).open(&file.path).unwrap();
         writer.write_all_at(&[0; BLOCK_BYTES], writes[3].offset + BLOCK_BYTES as u64).unwrap();
         for expected_count in [2, 0] {
-            assert_eq!(open_log().replay_ring().unwrap(), expected_count);
+            assert_eq!(open_log().replay_ring().unwrap().event_count, expected_count);
             let report = verify_log(&directory, |_, _, _| true).unwrap();
             assert!(report.event_count == 3 && report.late_signed_line_count >= 3, "{report:?}");
         }

@@ -467,6 +467,7 @@ fn list_entries(directory: &TempDir) -> Vec<String> {
             LogEntry::Error(_) => entries.push("error".into()),
             LogEntry::Checkpoint(..)
             | LogEntry::Restart
+            | LogEntry::MissingEnd
             | LogEntry::Start(_)
             | LogEntry::FileEnd(_) => {}
         },
@@ -647,4 +648,32 @@ fn reading_continues_after_an_untrusted_checkpoint() {
         },
     );
     assert_eq!(last_event, "{1}");
+}
+
+#[test]
+fn closed_file_that_cannot_be_rewritten_does_not_prevent_a_start() {
+    let directory = TempDir::new().unwrap();
+    let (_, files) = create_rotated_log(&directory);
+    // Each read of a directory fails, and no user can write to a program that is running.
+    let paths = [0, 1].map(|index| files[index].get_path());
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    fs::create_dir(&paths[0]).unwrap();
+    // A descriptor that this process had open for writing could reach the child of another test.
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("/bin/sh").arg(&paths[1]).status().unwrap().success());
+    let stdin = std::process::Stdio::piped();
+    let mut program = std::process::Command::new(&paths[1]).stdin(stdin).spawn().unwrap();
+    open_log(&directory, u64::MAX).write_checkpoint().unwrap();
+    program.wait().unwrap();
+    assert!(paths[0].is_dir() && files[1].is_compressed());
+}
+
+#[test]
+fn replay_skips_only_an_event_that_the_file_has_with_the_same_or_a_later_time() {
+    let directory = TempDir::new().unwrap();
+    let format_event = |time_ms: u64| format!(r#"{{"time_ms":{time_ms},"event":"erased"}}"#);
+    let mut log = open_log(&directory, u64::MAX);
+    log.append_events(&[format_event(20)]).unwrap();
+    let events = [10, 20, 30, 25, 40].map(format_event);
+    assert_eq!(log.append_missing_events(events.into()).unwrap(), 2);
 }

@@ -9,9 +9,10 @@ use serde::de::DeserializeOwned;
 use super::files::{FormComparison, list_running_log};
 use super::line::{
     CHECKPOINT_KIND, ChainHead, CheckpointBody, EVENT_KIND, Line, RESTART_KIND, RestartBody,
-    START_KIND, StartBody, trim_line,
+    START_KIND, StartBody, split_event_time, trim_line,
 };
-use super::{AuditFile, read_ring_events};
+use super::ring::get_ring_path;
+use super::{AuditFile, RingContent, list_named_rings, read_ring};
 use crate::error::IoContext;
 use crate::{FORMAT_VERSION, StoreError};
 
@@ -112,6 +113,7 @@ pub fn verify_log(
             head: None,
             report,
             skips_damage: false,
+            end: LogEnd::default(),
             find_signer,
             on_entry: |_: LogEntry<'_, ()>| {},
         };
@@ -146,6 +148,9 @@ pub enum LogEntry<'a, S> {
     Start(ChainHead),
     /// The end of an intact file.
     FileEnd(ChainHead),
+    /// The writer had later events than the directory has: it lacks the ring, or lines that the ring
+    /// shows to be synced. This is the last entry.
+    MissingEnd,
     /// A gap, a damaged line, or a defect that hides the rest of a file.
     Error(VerifyError),
 }
@@ -159,9 +164,14 @@ pub fn read_log<S>(
     mut on_entry: impl FnMut(LogEntry<'_, S>),
 ) {
     // A running node drops an event from the ring only after it has logged it.
-    match read_ring_events(directory) {
-        Ok(events) => events.iter().for_each(|text| on_entry(LogEntry::UnchainedEvent(text))),
-        Err(error) => on_entry(LogEntry::Error(error.into())),
+    let (ring_path, mut synced_time_ms) = (get_ring_path(directory), None);
+    let had_ring = ring_path.exists();
+    // The listing of the files below reports an error.
+    for path in list_named_rings(directory).unwrap_or_default().iter().chain([&ring_path]) {
+        let RingContent { events, error, logged_time_ms } = read_ring(path);
+        events.iter().for_each(|text| on_entry(LogEntry::UnchainedEvent(text)));
+        error.into_iter().for_each(|error| on_entry(LogEntry::Error(error.into())));
+        synced_time_ms = logged_time_ms;
     }
     let files = match list_running_log(directory) {
         Ok(files) => files,
@@ -171,6 +181,7 @@ pub fn read_log<S>(
         head: None,
         report: VerifyReport::default(),
         skips_damage: true,
+        end: LogEnd::default(),
         find_signer,
         on_entry,
     };
@@ -188,10 +199,25 @@ pub fn read_log<S>(
             }
         }
     }
+    // A node can start or stop during the read.
+    let lacks_ring = verifier.end.is_final == Some(false) && !had_ring && !ring_path.exists();
+    if lacks_ring || verifier.end.max_time_ms < synced_time_ms {
+        (verifier.on_entry)(LogEntry::MissingEnd);
+    }
+}
+
+/// What the verified lines say about their successors.
+#[derive(Default)]
+struct LogEnd {
+    /// Whether the last line is a final checkpoint, if the last checkpoint has that member.
+    is_final: Option<bool>,
+    /// The latest time of an event or a checkpoint.
+    max_time_ms: Option<u64>,
 }
 
 struct Verifier<F, G> {
     head: Option<ChainHead>,
+    end: LogEnd,
     report: VerifyReport,
     /// Whether a damaged line is an entry, after which the file's other lines follow.
     skips_damage: bool,
@@ -289,12 +315,14 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
         if line.hash != head.previous_hash {
             return Err(BreakReason::HashMismatch);
         }
-        let report = &mut self.report;
+        let (report, end) = (&mut self.report, &mut self.end);
+        end.is_final = end.is_final.and(Some(false));
         match line.kind {
             START_KIND if is_first_line => {}
             EVENT_KIND => {
                 report.event_count += 1;
                 report.unsigned_event_count += 1;
+                end.max_time_ms = end.max_time_ms.max(split_event_time(line.body).unzip().0);
                 (self.on_entry)(LogEntry::Event(line.body));
             }
             RESTART_KIND => {
@@ -304,11 +332,12 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
                 (self.on_entry)(LogEntry::Restart);
             }
             CHECKPOINT_KIND => {
-                let CheckpointBody { time_ms, public_key, signature } = parse_body(line)?;
+                let CheckpointBody { time_ms, public_key, signature, is_final } = parse_body(line)?;
                 let message = previous_head.encode_checkpoint_message(time_ms);
                 let signer = (self.find_signer)(&public_key, &message, &signature)
                     .ok_or(BreakReason::InvalidSignature(public_key))?;
                 (self.on_entry)(LogEntry::Checkpoint(signer, time_ms, line.sequence));
+                *end = LogEnd { is_final, max_time_ms: end.max_time_ms.max(Some(time_ms)) };
                 report.checkpoint_count += 1;
                 report.last_checkpoint_time_ms = Some(time_ms);
                 report.unsigned_event_count = 0;

@@ -64,7 +64,10 @@ impl SlotFile {
         }
         match self.file.write_bytes(LENGTH_OFFSET as u64, &bytes) {
             // A start that cannot read block 0 does not take the file for whole.
-            Err(error) if is_device_error(&error) => Ok(()),
+            Err(error) if is_device_error(&error) => {
+                self.has_header_error = true;
+                Ok(())
+            }
             result => result,
         }
     }

@@ -195,6 +195,11 @@ impl ShareStore {
         self.had_recorded_length && !self.may_have_unloaded_records()
     }
 
+    /// Returns whether a write of block 0 has failed, which fails no batch.
+    pub(crate) fn has_header_error(&self) -> bool {
+        self.slot_file.has_header_error
+    }
+
     /// Makes the batches and rewrites keep that evidence, for a caller that cannot record the loss.
     pub fn keep_loss_evidence(&mut self) {
         self.slot_file.records_loss = true;

@@ -79,7 +79,8 @@ impl SlotFile {
         decode_checked_number(&bytes)
     }
 
-    fn write_reservation(&self, end: u64) -> io::Result<()> {
-        self.file.write_bytes(HEADER_LENGTH as u64, &encode_checked_number(end))
+    fn write_reservation(&mut self, end: u64) -> io::Result<()> {
+        let result = self.file.write_bytes(HEADER_LENGTH as u64, &encode_checked_number(end));
+        result.inspect_err(|_| self.has_header_error = true)
     }
 }

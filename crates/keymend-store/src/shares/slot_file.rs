@@ -44,6 +44,8 @@ pub(super) struct SlotFile {
     pub(super) committed_block_count: u32,
     /// Whether batches record an impossible length, so that the file is not whole at the next start.
     pub(super) records_loss: bool,
+    /// Whether a batch has succeeded although its write of block 0 failed.
+    pub(super) has_header_error: bool,
     pub(super) next_sequence: u64,
     /// Tombstones that must outlive the pending erasures and the quarantine, or a deleted value
     /// could return.
@@ -78,6 +80,7 @@ impl SlotFile {
             block_count: FIRST_RECORD_BLOCK,
             committed_block_count: 0,
             records_loss: false,
+            has_header_error: false,
             next_sequence: 0,
             tombstones: BTreeMap::new(),
             quarantine: BTreeSet::new(),

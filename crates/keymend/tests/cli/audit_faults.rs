@@ -6,7 +6,7 @@ use std::{fs, io};
 use keymend_client::{Client, ClientOptions};
 use keymend_protocol::api::{Payload, SignArguments};
 use keymend_protocol::{KeyId, RequestId};
-use keymend_store::audit::{AuditFile, list_log_files, read_ring_events};
+use keymend_store::audit::{AuditFile, list_log_files, list_named_rings, read_ring_events};
 use keymend_testbed::{ClusterOptions, LocalCluster};
 
 use crate::approval::build_enrollment;
@@ -474,49 +474,113 @@ async fn refusing_nodes_sign_only_while_their_syncs_work() {
     }
 }
 
+fn list_files(workspace: &Workspace, node_id: u32) -> Vec<AuditFile> {
+    list_log_files(&workspace.get_path(&format!("node-{node_id}/data/audit"))).unwrap()
+}
+
+/// Counts the logs that have a line with each of `patterns`.
+fn count_matching_logs(workspace: &Workspace, patterns: &[&str]) -> usize {
+    let has_line = |file: &AuditFile| {
+        let text = io::read_to_string(file.open_reader().unwrap()).unwrap();
+        text.lines().any(|line| patterns.iter().all(|pattern| line.contains(pattern)))
+    };
+    (1..=5).filter(|node_id| list_files(workspace, *node_id).iter().any(has_line)).count()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn confirmed_key_keeps_its_events_after_a_power_loss() {
+    let workspace = Workspace::new();
+    let (cluster, client) = start_slow_cluster(&workspace, "").await;
+    workspace.write_file("sync-stalls", "");
+    let arguments = create_key(&workspace, "ed25519");
+    workspace.run_command(&format!("key refresh {}", arguments.key_id));
+    let count_events = |node_id| {
+        let read_text = |file: &AuditFile| io::read_to_string(file.open_reader().unwrap()).unwrap();
+        let text = String::from_iter(list_files(&workspace, node_id).iter().map(read_text));
+        ["version_settled", "dealt", "change_accepted"].map(|name| text.matches(name).count())
+    };
+    let change_count = count_events(1)[2];
+    workspace.run_command(&format!("layout set-rate 7 {APPROVAL}"));
+    wait_until("each log has written both versions and the change", || {
+        (1..=5).map(count_events).all(|counts| counts[0] == 2 && counts[2] > change_count)
+    });
+    let expected_counts = [1, 2, 3, 4, 5].map(count_events);
+    cluster.kill_all_nodes();
+    for entry in fs::read_dir(workspace.get_directory()).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("keymend-audit-") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    for file in (1..=5).flat_map(|node_id| list_files(&workspace, node_id)) {
+        let marker_name = format!("fsync-{:020}.jsonl", file.first_sequence);
+        let marker = fs::metadata(file.get_path().with_file_name(marker_name)).unwrap();
+        let log_file = fs::File::options().write(true).open(file.get_path()).unwrap();
+        log_file.set_len(marker.len()).unwrap();
+    }
+    fs::remove_file(workspace.get_path("sync-stalls")).unwrap();
+    for node_id in cluster.get_node_ids() {
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+    assert!(count_logs_of_signature(&workspace, &client, &arguments, Crash::Kill).await >= 3);
+    let patterns = ["version_settled", &arguments.key_id.to_string()];
+    assert!(
+        count_matching_logs(&workspace, &patterns) >= 3,
+        "a power loss loses the events of a confirmed key"
+    );
+    wait_until("each ring in a data directory is logged and removed", || {
+        let list_rings = |id| list_named_rings(&workspace.get_path(&format!("node-{id}/data")));
+        (1..=5).all(|node_id| list_rings(node_id).unwrap().is_empty())
+    });
+    assert_eq!([1, 2, 3, 4, 5].map(count_events), expected_counts);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn creation_logs_its_dealings() {
+    let workspace = Workspace::new();
+    let (_cluster, _) = start_slow_cluster(&workspace, "").await;
+    create_key(&workspace, "ed25519");
+    wait_until("each log has the key", || {
+        count_matching_logs(&workspace, &["version_settled"]) == 5
+    });
+    let log_count = count_matching_logs(&workspace, &[r#""dealt""#]);
+    assert!(log_count >= 3, "a creation logs no dealing");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_sign_after_a_start_with_unreadable_rings() {
+    let workspace = Workspace::new();
+    let (cluster, client) = start_slow_cluster(&workspace, "").await;
+    let arguments = create_key(&workspace, "ed25519");
+    cluster.kill_all_nodes();
+    for node_id in cluster.get_node_ids() {
+        // Each read of a directory fails, also for root.
+        let path = workspace.get_path(&format!("node-{node_id}/data/audit/.ring"));
+        fs::remove_file(&path).unwrap();
+        fs::create_dir(path).unwrap();
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+    assert!(count_logs_of_signature(&workspace, &client, &arguments, Crash::Kill).await >= 3);
+    workspace.expect_error(4, "audit query --logs .", "unreadable-");
+
+    // The next start can read the ring.
+    cluster.kill_all_nodes();
+    let directory = workspace.get_path("node-1/data/audit");
+    let [path] = list_named_rings(&directory).unwrap().try_into().unwrap();
+    let (mut ring, _) = keymend_store::audit::Ring::create(workspace.get_directory()).unwrap();
+    let event = br#"{"time_ms":1,"event":"only_in_the_ring"}"#;
+    let write = ring.prepare_write([(1, &event[..])].into_iter(), 0).unwrap();
+    fs::remove_dir(&path).unwrap();
+    fs::write(&path, write.get_bytes()).unwrap();
+    cluster.restart_node(keymend_protocol::NodeId(1)).await.unwrap();
+    wait_until("the ring is removed", || !path.exists());
+    assert_eq!(count_matching_logs(&workspace, &["only_in_the_ring"]), 1);
+}
+
 /// The open bugs of `docs/known-issues.md`. Each test expects its failure.
 mod known_issues {
     use super::*;
-
-    fn list_files(workspace: &Workspace, node_id: u32) -> Vec<AuditFile> {
-        list_log_files(&workspace.get_path(&format!("node-{node_id}/data/audit"))).unwrap()
-    }
-
-    /// Counts the logs that have a line with each of `patterns`.
-    fn count_matching_logs(workspace: &Workspace, patterns: &[&str]) -> usize {
-        let has_line = |file: &AuditFile| {
-            let text = io::read_to_string(file.open_reader().unwrap()).unwrap();
-            text.lines().any(|line| patterns.iter().all(|pattern| line.contains(pattern)))
-        };
-        (1..=5).filter(|node_id| list_files(workspace, *node_id).iter().any(has_line)).count()
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a power loss loses the events of a confirmed key")]
-    async fn confirmed_key_keeps_its_events_after_a_power_loss() {
-        let workspace = Workspace::new();
-        let (cluster, client) = start_slow_cluster(&workspace, "").await;
-        workspace.write_file("sync-stalls", "");
-        let arguments = create_key(&workspace, "ed25519");
-        cluster.kill_all_nodes();
-        for file in (1..=5).flat_map(|node_id| list_files(&workspace, node_id)) {
-            let marker_name = format!("fsync-{:020}.jsonl", file.first_sequence);
-            let marker = fs::metadata(file.get_path().with_file_name(marker_name)).unwrap();
-            let log_file = fs::File::options().write(true).open(file.get_path()).unwrap();
-            log_file.set_len(marker.len()).unwrap();
-        }
-        fs::remove_file(workspace.get_path("sync-stalls")).unwrap();
-        for node_id in cluster.get_node_ids() {
-            cluster.restart_node(node_id).await.unwrap();
-        }
-        cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
-        assert!(count_logs_of_signature(&workspace, &client, &arguments, Crash::Kill).await >= 3);
-        let patterns = ["version_settled", &arguments.key_id.to_string()];
-        assert!(
-            count_matching_logs(&workspace, &patterns) >= 3,
-            "known issue: a power loss loses the events of a confirmed key"
-        );
-    }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: an overwritten ring loses the event of a signature")]
@@ -539,39 +603,6 @@ mod known_issues {
                 log_count >= 3,
                 "known issue: an overwritten ring loses the event of a signature"
             );
-        }
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a creation logs no dealing")]
-    async fn creation_logs_its_dealings() {
-        let workspace = Workspace::new();
-        let (_cluster, _) = start_slow_cluster(&workspace, "").await;
-        create_key(&workspace, "ed25519");
-        wait_until("each log has the key", || {
-            count_matching_logs(&workspace, &["version_settled"]) == 5
-        });
-        let log_count = count_matching_logs(&workspace, &[r#""dealt""#]);
-        assert!(log_count >= 3, "known issue: a creation logs no dealing");
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: an unreadable ring stops signing")]
-    async fn nodes_sign_after_a_start_with_unreadable_rings() {
-        let workspace = Workspace::new();
-        let (cluster, client) = start_slow_cluster(&workspace, "").await;
-        let arguments = create_key(&workspace, "ed25519");
-        cluster.kill_all_nodes();
-        for node_id in cluster.get_node_ids() {
-            // Each read of a directory fails, also for root.
-            let path = workspace.get_path(&format!("node-{node_id}/data/audit/.ring"));
-            fs::remove_file(&path).unwrap();
-            fs::create_dir(path).unwrap();
-            cluster.restart_node(node_id).await.unwrap();
-        }
-        if client.sign_batch(vec![arguments]).await[0].is_err() {
-            wait_for_message(&workspace, "faults={AuditUnavailable}");
-            panic!("known issue: an unreadable ring stops signing");
         }
     }
 }

@@ -543,3 +543,70 @@ async fn query_reports_three_logs_restored_within_their_open_files() {
     });
     query_with_advice("--since ");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_reports_three_copies_without_their_rings_or_ends() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let paths = [1, 2, 3, 4, 5].map(|node_id| find_log_file(&workspace, &node_id.into()));
+    let read_logs = || paths.each_ref().map(|path| fs::read_to_string(path).unwrap());
+    let write_logs = |texts: &[String]| {
+        paths.iter().zip(texts).for_each(|(path, text)| fs::write(path, text).unwrap());
+    };
+    wait_until("each log has a checkpoint", || {
+        read_logs().iter().all(|text| text.contains(r#","checkpoint":"#))
+    });
+    let early_logs = read_logs();
+    // The second record of each ring shows that its log has synced the first.
+    for row_count in [20, 40] {
+        workspace.write_file("batch.csv", format!("key_id,message\n{key_id},01\n"));
+        (0..20).for_each(|_| drop(workspace.run_command("sign --batch batch.csv")));
+        wait_for_checkpoints(&workspace, row_count);
+    }
+    cluster.kill_all_nodes();
+    let (logs, query) = (read_logs(), "audit query --logs .");
+    let expect_missing_rows = || {
+        let (_, message) = workspace.run_with_code(4, query);
+        let time = message.split_once("--until ").expect(&message).1.split(' ').next().unwrap();
+        workspace.run_command(&format!("{query} --until {time}"));
+    };
+    write_logs(&early_logs);
+    expect_missing_rows();
+    write_logs(&logs);
+    for path in &paths[..3] {
+        workspace.run_command(query);
+        fs::remove_file(path.with_file_name(".ring")).unwrap();
+    }
+    expect_missing_rows();
+
+    // A stop removes the ring.
+    crate::audit_device::start_nodes(&cluster).await;
+    crate::audit_device::stop_nodes(&cluster, rustix::process::Signal::TERM).await;
+    assert_eq!(run_for_rows(&workspace, 0, query).len(), 40);
+    write_logs(&early_logs);
+    expect_missing_rows();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn row_without_a_checkpoint_names_the_logs_that_have_it() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    workspace.run_command(&format!("sign {key_id} --message c0ffee"));
+    let [row] = wait_for_checkpoints(&workspace, 1).try_into().unwrap();
+    cluster.kill_all_nodes();
+    let node_id = &row["logged_by"][0];
+    let path = find_log_file(&workspace, node_id);
+    let text = fs::read_to_string(&path).unwrap();
+    let offset = text.find(r#""event":"signed""#).unwrap();
+    let (lines, later_lines) = text.split_at(offset);
+    fs::write(&path, format!("{lines}{}\n", later_lines.lines().next().unwrap())).unwrap();
+    let output = workspace.run_command(&format!("audit query --logs node-{node_id}"));
+    // An earlier checkpoint can cover the `authorized` event.
+    let is_named = |name| output.ends_with(&format!(" {name}={node_id} logged_by=none verified"));
+    assert!(is_named("pending_by") || is_named("authorized_by"), "{output}");
+
+    std::os::unix::fs::symlink("absent", workspace.get_path("link")).unwrap();
+    assert_eq!(run_for_rows(&workspace, 4, "audit query --logs .").len(), 1);
+}

@@ -43,6 +43,7 @@ mod refresh_schedule;
 mod replacement;
 mod report;
 mod reseal;
+mod reseal_power_loss;
 mod restore;
 mod restore_plans;
 mod salvage_ages;

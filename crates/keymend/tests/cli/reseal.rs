@@ -14,7 +14,7 @@ use keymend_testbed::LocalCluster;
 
 use crate::support::{APPROVAL, Workspace};
 
-const RESEAL: &str = "node reseal --config node-1/node.toml --old-config node-1/old.toml";
+pub const RESEAL: &str = "node reseal --config node-1/node.toml --old-config node-1/old.toml";
 
 /// Ends the process before its call number `$FAULT_INDEX` that changes a file. With `$FAULT_IS_ERROR`,
 /// that call fails instead.
@@ -38,7 +38,7 @@ WRAP(rename, 1) WRAP(mkdir, 1) WRAP(unlinkat, 1)
 
 /// All that the sealing key protects.
 #[derive(Debug, PartialEq)]
-struct SealedContent {
+pub struct SealedContent {
     incarnation_seed: [u8; 32],
     format: u32,
     cluster_state: [Option<StoredClusterState>; 2],
@@ -47,7 +47,7 @@ struct SealedContent {
 }
 
 /// Returns `None` if the key of `config_name` is wrong.
-fn read_content(workspace: &Workspace, config_name: &str) -> Option<SealedContent> {
+pub fn read_content(workspace: &Workspace, config_name: &str) -> Option<SealedContent> {
     let config = Config::load_file(workspace.get_path(&format!("node-1/{config_name}"))).unwrap();
     let state = keymend_api::ClusterFile::load_state(&config.cluster_file).unwrap();
     let (cluster_id, key) = (state.get_cluster_id().0, config.load_sealing_key().unwrap());
@@ -69,7 +69,7 @@ fn read_content(workspace: &Workspace, config_name: &str) -> Option<SealedConten
     })
 }
 
-fn run_shell(workspace: &Workspace, script: &str) -> String {
+pub fn run_shell(workspace: &Workspace, script: &str) -> String {
     let mut command = Command::new("sh");
     let output = command.args(["-ec", script]).current_dir(workspace.get_directory()).output();
     crate::support::check_output(output.unwrap(), 0, script).0
@@ -82,7 +82,7 @@ fn set_key_source(workspace: &Workspace, source: &str) {
 }
 
 /// Stops node 1 of a cluster with keys, and gives its configuration a new key.
-async fn prepare_cluster(workspace: &Workspace) -> (LocalCluster, String) {
+pub async fn prepare_cluster(workspace: &Workspace) -> (LocalCluster, String) {
     let cluster = workspace.start_cluster(5).await;
     let key_ids = workspace.run_command("key create --scheme bip340 --count 20");
     workspace.run_command(&format!("layout set-rate 7 {APPROVAL}"));
@@ -127,7 +127,7 @@ async fn one_key_opens_all_content_after_a_kill_or_an_error_at_any_step() {
             assert_eq!(status.signal().is_none(), is_error, "{index}");
             let contents = ["old.toml", "node.toml"].map(|name| read_content(&workspace, name));
             assert_eq!(Vec::from_iter(contents.iter().flatten()), [&expected], "{index}");
-            assert!(contents[1].is_some() || !status.success(), "{index}");
+            assert!(!status.success(), "{index}");
             let names = run_shell(&workspace, "ls node-1/data | grep -v identity.tmp");
             assert_eq!(names, expected_names, "{index}");
             outcome_counts[usize::from(contents[1].is_some())] += 1;

@@ -1,6 +1,7 @@
 //! The archive thread, which compresses closed audit files and runs `audit.archive_command`.
 
 use std::io;
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 use keymend_crypto::identity::PublicKey;
 use keymend_protocol::NodeId;
 use keymend_store::StoreError;
-use keymend_store::audit::list_log_files;
+use keymend_store::audit::{AuditFile, list_log_files};
 use rustix::process::{Pid, Signal, kill_process_group};
 
 use super::Health;
@@ -115,13 +116,8 @@ impl ArchiveThread {
 
     /// Archives oldest first, so that the remaining files always form one chain.
     fn process_closed_files(&self, open_sequence: u64) -> Result<(), ArchiveError> {
-        let mut files = list_log_files(&self.directory)?;
-        files.retain(|file| file.first_sequence < open_sequence);
-        let mut compression_result = Ok(());
-        for file in &files {
-            self.sleep_unless_stopped(Duration::ZERO)?;
-            compression_result = compression_result.and(file.compress());
-        }
+        let files = self.list_closed_files(0..open_sequence)?;
+        let compression_result = self.compress_files(&files)?;
         // On a full volume the compression fails, and the command receives the plain file.
         let Some(command) = &self.command else { return Ok(compression_result?) };
         for file in &files {
@@ -130,6 +126,22 @@ impl ArchiveThread {
             tracing::info!(?path, "archived and deleted an audit file");
         }
         Ok(())
+    }
+
+    fn list_closed_files(&self, sequences: Range<u64>) -> Result<Vec<AuditFile>, StoreError> {
+        let mut files = list_log_files(&self.directory)?;
+        files.retain(|file| sequences.contains(&file.first_sequence));
+        Ok(files)
+    }
+
+    /// Tries all `files`, and returns the first failure of a compression as the inner result.
+    fn compress_files(&self, files: &[AuditFile]) -> Result<Result<(), StoreError>, ArchiveError> {
+        let mut result = Ok(());
+        for file in files {
+            self.sleep_unless_stopped(Duration::ZERO)?;
+            result = result.and(file.compress());
+        }
+        Ok(result)
     }
 
     /// The command has fallen behind once the open file is no longer that of `open_sequence`.
@@ -155,9 +167,15 @@ impl ArchiveThread {
             .stdout(Stdio::null())
             .spawn()?;
         let deadline = Instant::now() + COMMAND_TIMEOUT;
+        let mut compressed_sequence = open_sequence;
         let error = loop {
-            if self.health.open_sequence.load(Relaxed) != open_sequence {
+            let sequence = self.health.open_sequence.load(Relaxed);
+            if sequence != compressed_sequence {
                 self.health.is_archiving.store(false, Relaxed);
+                // The quota counts compressed bytes. The next pass reports a failure.
+                let files = self.list_closed_files(compressed_sequence..sequence);
+                drop(self.compress_files(&files.unwrap_or_default()));
+                compressed_sequence = sequence;
             }
             match child.try_wait()? {
                 Some(status) if status.success() => return Ok(()),

@@ -45,6 +45,7 @@ impl Reservation {
             | AuditEvent::ChangeAccepted { .. }
             | AuditEvent::VersionSettled { .. }
             | AuditEvent::Dealt { .. }
+            | AuditEvent::DealtCreation { .. }
             | AuditEvent::Exported { .. }
             | AuditEvent::Erased { .. }
             | AuditEvent::Alarm { .. }

@@ -43,15 +43,20 @@ impl GrowthRate {
         self.byte_count += estimate_stored_bytes(event_count, byte_count);
     }
 
-    /// Returns the compressed growth.
-    pub fn estimate_bytes_per_day(&mut self, now: Instant) -> f64 {
+    /// Adds `byte_count` stored bytes, which is negative for freed ones.
+    pub fn add_bytes(&mut self, byte_count: f64) {
+        self.byte_count += byte_count;
+    }
+
+    /// Returns the compressed growth, without `transient_bytes` that will be freed again.
+    pub fn estimate_bytes_per_day(&mut self, now: Instant, transient_bytes: f64) -> f64 {
         let elapsed_days =
             (now - self.updated_at.replace(now).unwrap_or(now)).div_duration_f64(DAY);
         let weight = (-elapsed_days).exp();
         self.byte_count *= weight;
         self.observed_days = (self.observed_days + elapsed_days) * weight;
         let days = self.observed_days.max(MIN_OBSERVATION_TIME.div_duration_f64(DAY));
-        self.byte_count / days
+        (self.byte_count - transient_bytes) / days
     }
 }
 
@@ -133,7 +138,7 @@ mod tests {
         let mut forecast_days = |minute: u32, byte_count| {
             rate.add_events(0, byte_count);
             let now = start + minute * Duration::from_secs(60);
-            compute_remaining_days(28_800_000_000, rate.estimate_bytes_per_day(now))
+            compute_remaining_days(28_800_000_000, rate.estimate_bytes_per_day(now, 0.0))
         };
         assert_eq!(forecast_days(0, 0), MAX_REMAINING_DAYS);
         assert_eq!(forecast_days(0, 2_000_000), 300);

@@ -15,13 +15,14 @@ mod sync;
 mod tests;
 #[cfg(target_os = "linux")]
 mod uring;
+mod write_ahead;
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -30,11 +31,12 @@ use keymend_crypto::identity::SigningKey;
 use keymend_crypto::identity::{PublicKey, Signature};
 use keymend_protocol::cluster::ClusterState;
 use keymend_protocol::{
-    AUDIT_STALL_TIMEOUT, AuditAccount, AuditCheckpoint, AuditEvent, AuditProgress,
+    AUDIT_STALL_TIMEOUT, AuditAccount, AuditCheckpoint, AuditEvent, AuditProgress, WriteId,
 };
 use keymend_store::StoreError;
 use keymend_store::audit::{
-    AuditLog, AuditOptions, Checkpoint, CheckpointSigner, count_free_bytes,
+    AuditLog, AuditOptions, Checkpoint, CheckpointSigner, MAX_RING_BYTES, count_free_bytes,
+    list_named_rings,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -51,7 +53,10 @@ use self::ring::{RingOwner, RingState, RingWriter};
 use self::ring_io::RingIo;
 use self::spill::{BatchCounts, SpillLocation, SpillQueue, read_spilled_events};
 use self::sync::{SyncRequest, report_durable_releases, start_sync_thread};
+use self::write_ahead::WriteAheadQueue;
+pub(crate) use self::write_ahead::WriteAheadRing;
 use super::JoinGuard;
+use super::cluster::select_directory_format;
 use crate::driver::{Event, EventSender};
 use crate::metrics::Metrics;
 use crate::{Config, NodeError, StallPolicy};
@@ -70,6 +75,8 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 const SLOW_RING_DELAY: Duration = Duration::from_millis(30);
 /// The events of keys cause at most one sync in this time. A rebuild has thousands of them a second.
 const KEY_SYNC_INTERVAL: Duration = Duration::from_millis(200);
+/// C4: the directory format from which checkpoints mark the end of a log, and events precede the store.
+const DURABLE_EVENTS_FORMAT: u32 = 6;
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Sends events to the audit thread. Dropping it waits for a final checkpoint.
@@ -78,6 +85,8 @@ pub(crate) struct AuditWriter {
     ring: RingWriter,
     /// Takes batches without waking the thread.
     batch_sender: Sender<Arc<Vec<Line>>>,
+    submitted_batch_count: u64,
+    write_ahead: WriteAheadQueue,
     /// The bytes submitted since `woken_at`.
     batched_byte_count: usize,
     woken_at: Instant,
@@ -105,6 +114,8 @@ struct Health {
     free_bytes: AtomicU64,
     /// Whether the cluster state lacks this incarnation, so that no reader would trust its checkpoints.
     is_unapproved: AtomicBool,
+    /// The directory format that the cluster version allows.
+    directory_format: AtomicU32,
     /// Whether the log has been opened.
     is_open: AtomicBool,
     /// Whether the last write failed.
@@ -133,6 +144,8 @@ impl Health {
         let mut incarnations = cluster.get_incarnations().values();
         let is_approved = incarnations.any(|incarnation| incarnation.public_key == public_key);
         self.is_unapproved.store(!is_approved, Relaxed);
+        self.directory_format
+            .store(select_directory_format(&cluster.get_cluster_version()), Relaxed);
     }
 }
 
@@ -193,7 +206,7 @@ struct AuditThread {
     health: Arc<Health>,
     events: EventSender,
     metrics: Arc<Metrics>,
-    /// The spill files of earlier processes.
+    /// The spill files and the named rings of earlier processes.
     spilled_paths: Vec<PathBuf>,
     /// Those whose events await a sync of the log.
     replayed_paths: Vec<PathBuf>,
@@ -213,6 +226,8 @@ struct AuditThread {
     /// The latest checkpoint that covers a new release, until a sync takes it.
     unsynced_checkpoint: Option<Checkpoint>,
     growth_rate: GrowthRate,
+    /// The growth of everything on the volume.
+    volume_growth_rate: GrowthRate,
     exhausted_accounts: BTreeSet<AuditAccount>,
 }
 
@@ -222,6 +237,7 @@ impl AuditWriter {
         config: &Config,
         cluster: &ClusterState,
         key: SigningKey,
+        write_ahead_ring: &WriteAheadRing,
         events: EventSender,
         metrics: Arc<Metrics>,
     ) -> Result<Self, NodeError> {
@@ -253,12 +269,15 @@ impl AuditWriter {
             tracing::error!(%error, "cannot list the audit events in the runtime directory");
             Vec::new()
         });
+        thread.spilled_paths.extend_from_slice(&write_ahead_ring.earlier_paths);
         let _thread =
             JoinGuard::spawn_thread("audit", move || thread.run_loop(&receiver, &batches))?;
         Ok(Self {
             unsubmitted_lines: Vec::new(),
             ring: RingWriter::new(Arc::clone(&health.ring), ring_io),
             batch_sender,
+            submitted_batch_count: 0,
+            write_ahead: WriteAheadQueue::new(write_ahead_ring),
             batched_byte_count: 0,
             woken_at: Instant::now(),
             was_ring_usable: false,
@@ -280,7 +299,16 @@ impl AuditWriter {
         if !self.health.0.backlog.admit_event(&event) {
             return false;
         }
+        let precedes_write = matches!(
+            event,
+            AuditEvent::ChangeAccepted { .. }
+                | AuditEvent::Dealt { .. }
+                | AuditEvent::DealtCreation { .. }
+        );
         let line = Line::from_event(&TimedEvent { time_ms, event });
+        if precedes_write {
+            self.write_ahead.push_event(self.submitted_batch_count + 1, Arc::clone(&line.bytes));
+        }
         let is_account_refused = (line.account).is_some_and(|account| {
             self.health.0.usage.lock().queue_event(account, line.bytes.len())
         });
@@ -289,6 +317,29 @@ impl AuditWriter {
         }
         self.unsubmitted_lines.push(line);
         is_account_refused
+    }
+
+    /// Executes [`keymend_protocol::Action::AuditAhead`].
+    pub fn record_event_ahead(&mut self, time_ms: u64, event: AuditEvent) {
+        self.write_ahead.push_event(u64::MAX, encode_event(&TimedEvent { time_ms, event }).into());
+    }
+
+    /// Returns the events that must be durable before the next writes of the store.
+    pub fn take_write_ahead_events(&mut self) -> Vec<Arc<[u8]>> {
+        let events = self.write_ahead.take_events();
+        let is_allowed = self.health.0.directory_format.load(Relaxed) >= DURABLE_EVENTS_FORMAT;
+        if is_allowed { events } else { Vec::new() }
+    }
+
+    /// Notes that the node has handled the outcomes of all writes up to `write_id`.
+    pub fn finish_write(&mut self, write_id: WriteId) {
+        self.write_ahead.finish_write(write_id);
+    }
+
+    /// Frees the write-ahead copies of the synced events. All events of the node must be submitted.
+    pub fn release_write_ahead_events(&mut self) {
+        let synced_count = self.health.0.batch_counts.synced_count.load(Relaxed);
+        self.write_ahead.release_events(self.submitted_batch_count, synced_count);
     }
 
     /// S6: returns the accounts whose written and queued events exceed their quota.
@@ -317,6 +368,7 @@ impl AuditWriter {
                     LineKind::Other => true,
                 });
             self.spill_queue.push_batch(now + IDLE_INTERVAL, Arc::clone(&batch));
+            self.submitted_batch_count += 1;
             let result = self.batch_sender.send(batch);
             assert!(result.is_ok(), "the audit thread runs until the writer is dropped");
         }
@@ -370,7 +422,9 @@ impl AuditWriter {
     /// signatures. [`Self::update_stall`] precedes this.
     pub fn is_available(&self) -> bool {
         let health = &self.health.0;
-        let may_stall = self.stall_policy == StallPolicy::Sign && health.is_open.load(Relaxed);
+        let may_stall = self.stall_policy == StallPolicy::Sign
+            && health.is_open.load(Relaxed)
+            && !self.spill_queue.is_full();
         !health.lacks_space.load(Relaxed)
             && !health.backlog.is_full()
             && (may_stall || !self.is_stalled)
@@ -403,6 +457,7 @@ impl Line {
                 AuditEvent::ChangeAccepted { .. } => Some(Duration::ZERO),
                 AuditEvent::VersionSettled { .. }
                 | AuditEvent::Dealt { .. }
+                | AuditEvent::DealtCreation { .. }
                 | AuditEvent::Erased { .. }
                 | AuditEvent::Contributed { .. }
                 | AuditEvent::ContributedRange { .. }
@@ -473,6 +528,7 @@ impl AuditThread {
             has_unsigned_release: false,
             unsynced_checkpoint: None,
             growth_rate: GrowthRate::default(),
+            volume_growth_rate: GrowthRate::default(),
             exhausted_accounts: BTreeSet::new(),
         }
     }
@@ -589,10 +645,23 @@ impl AuditThread {
         let free_bytes =
             count_free_bytes(&self.directory).unwrap_or(self.health.free_bytes.load(Relaxed));
         let usable_bytes = free_bytes.saturating_sub(self.options.min_free_bytes);
-        let frees_space = (self.options.max_file_count.is_some() && !has_failed)
-            || (self.health.is_archiving.load(Relaxed) && usable_bytes > 0);
-        let bytes_per_day = self.growth_rate.estimate_bytes_per_day(Instant::now());
-        let remaining_days = match frees_space {
+        let has_retention = self.options.max_file_count.is_some() && !has_failed;
+        let is_archiving = self.health.is_archiving.load(Relaxed) && usable_bytes > 0;
+        let (frees_space, now) = (has_retention || is_archiving, Instant::now());
+        let mut bytes_per_day = self.growth_rate.estimate_bytes_per_day(now, 0.0);
+        let previous_bytes = self.health.free_bytes.load(Relaxed);
+        if previous_bytes > 0 {
+            self.volume_growth_rate.add_bytes(previous_bytes as f64 - free_bytes as f64);
+        }
+        // The open file, its predecessor in two forms, and the ring.
+        let transient_bytes = 3.0 * self.options.max_file_size as f64 + MAX_RING_BYTES as f64;
+        let volume_bytes_per_day =
+            self.volume_growth_rate.estimate_bytes_per_day(now, transient_bytes);
+        // An archive command frees no space if it copies to this volume.
+        if is_archiving {
+            bytes_per_day = bytes_per_day.min(volume_bytes_per_day);
+        }
+        let remaining_days = match has_retention {
             true => MAX_REMAINING_DAYS,
             false => compute_remaining_days(usable_bytes, bytes_per_day),
         };
@@ -638,6 +707,7 @@ impl AuditThread {
                     key.sign_message(bytes).0
                 });
                 let log = AuditLog::open(&self.directory, self.options, signer)?;
+                self.spilled_paths.extend(list_named_rings(&self.directory)?);
                 AccountUsage::load_counts(&self.health.usage, &self.directory);
                 self.health.log_bytes.store(measure_log_bytes(&self.directory), Relaxed);
                 // No peer has learned the last checkpoint of the previous process.
@@ -646,6 +716,9 @@ impl AuditThread {
             }
         };
         let has_resumed_signing = log.set_signing(!self.health.is_unapproved.load(Relaxed));
+        if self.health.directory_format.load(Relaxed) >= DURABLE_EVENTS_FORMAT {
+            log.enable_end_marks();
+        }
         // The archive thread frees space also when the next write fails.
         self.health.open_sequence.store(log.get_open_sequence(), Relaxed);
         self.has_unsigned_release |= self.ring.replay_events(log)?;
@@ -722,7 +795,7 @@ impl AuditThread {
         }
         if is_final {
             self.needs_sync = false;
-            log.write_checkpoint()?;
+            log.write_final_checkpoint()?;
             let release_count = self.health.written_release_count.load(Relaxed);
             report_durable_releases(&self.health, &self.events, release_count);
             self.release_synced_events(

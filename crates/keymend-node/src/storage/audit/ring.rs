@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use keymend_store::StoreError;
-use keymend_store::audit::{AuditLog, MAX_RING_BYTES, Ring, RingFile, remove_ring};
+use keymend_store::audit::{AuditLog, MAX_RING_BYTES, Ring, RingFile, RingReplay, remove_ring};
 use parking_lot::Mutex;
 
 use super::Line;
@@ -193,7 +193,10 @@ impl RingOwner {
     /// Appends the events of an earlier process's ring once, and returns whether it had new ones.
     pub fn replay_events(&mut self, log: &mut AuditLog) -> Result<bool, StoreError> {
         let Stage::Unread = self.stage else { return Ok(false) };
-        let event_count = log.replay_ring()?;
+        let RingReplay { event_count, unreadable_ring } = log.replay_ring()?;
+        if let Some((path, error)) = unreadable_ring {
+            tracing::error!(%error, ?path, "set aside an unreadable audit ring; each start reads it again");
+        }
         if event_count > 0 {
             tracing::warn!(event_count, "logged the events in the ring of an earlier process");
         }

@@ -14,6 +14,7 @@ use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use keymend_protocol::encoding::hash_parts;
 use keymend_protocol::{AUDIT_WAIT_TIMEOUT, ClusterId, NodeId};
+use keymend_store::audit::{RING_EXTENSION, RingContent, read_ring};
 
 use super::Line;
 
@@ -84,8 +85,12 @@ impl SpillLocation {
     }
 }
 
-/// Returns the events in the spill file at `path`, without one that a kill has torn.
+/// Returns the events in the spill file or the ring at `path`, without one that a crash has torn.
 pub(super) fn read_spilled_events(path: &Path) -> io::Result<Vec<String>> {
+    if path.extension().is_some_and(|extension| extension == RING_EXTENSION) {
+        let RingContent { events, error, .. } = read_ring(path);
+        return error.map_or(Ok(events), |error| Err(io::Error::other(error)));
+    }
     let is_event = |line: &&[u8]| {
         serde_json::from_slice::<serde_json::Map<_, _>>(line).is_ok() && line.trim_ascii() == *line
     };
@@ -110,7 +115,8 @@ pub(super) struct SpillQueue {
     removed_count: u64,
     counts: Arc<BatchCounts>,
     files: VecDeque<SpillFile>,
-    has_failed: bool,
+    /// The error of the last attempt to spill.
+    error_kind: Option<ErrorKind>,
 }
 
 struct SpillFile {
@@ -124,7 +130,7 @@ struct SpillFile {
 impl SpillQueue {
     pub fn new(location: SpillLocation, counts: Arc<BatchCounts>) -> Self {
         let (batches, files) = Default::default();
-        Self { location, batches, removed_count: 0, counts, files, has_failed: false }
+        Self { location, batches, removed_count: 0, counts, files, error_kind: None }
     }
 
     pub fn push_batch(&mut self, due_at: Instant, batch: Arc<Vec<Line>>) {
@@ -156,12 +162,17 @@ impl SpillQueue {
         });
         if !self.batches.is_empty() && (is_forced || is_overdue) {
             let result = self.spill_batches();
-            if let (Err(error), false) = (&result, self.has_failed) {
+            if let (Err(error), None) = (&result, self.error_kind) {
                 let directory = &self.location.directory;
                 tracing::error!(%error, ?directory, "cannot copy audit events; a kill loses them");
             }
-            self.has_failed = result.is_err();
+            self.error_kind = result.err().map(|error| error.kind());
         }
+    }
+
+    /// Returns whether the directory had no space for batches that are still unsynced.
+    pub fn is_full(&self) -> bool {
+        self.error_kind == Some(ErrorKind::StorageFull) && !self.batches.is_empty()
     }
 
     fn spill_batches(&mut self) -> io::Result<()> {
@@ -307,12 +318,28 @@ mod tests {
         let mut queue = SpillQueue::new(location.clone(), Arc::default());
         queue.push_batch(now, create_batch(1, 1));
         queue.update_files(now + TIMEOUT, false);
-        assert!(queue.has_failed && list_spilled_times(&location).is_empty());
+        assert!(queue.error_kind.is_some() && list_spilled_times(&location).is_empty());
         fs::create_dir(&location.directory).unwrap();
         queue.update_files(now + TIMEOUT, false);
         queue.files[0].file.write_all(br#"{"time_ms":2,"alarm":{}"#).unwrap();
         queue.push_batch(now, create_batch(3, 1));
         queue.update_files(now + TIMEOUT, false);
         assert_eq!(list_spilled_times(&location), [1, 3]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn queue_is_full_while_the_directory_has_no_space_for_an_unsynced_batch() {
+        let (directory, now) = (tempfile::tempdir().unwrap(), Instant::now());
+        let mut queue = SpillQueue::new(create_location(directory.path(), 1, "/a"), Arc::default());
+        for expected in [false, true] {
+            queue.push_batch(now, create_batch(1, 1));
+            queue.update_files(now, true);
+            assert_eq!(queue.is_full(), expected);
+            queue.files[0].file = File::options().write(true).open("/dev/full").unwrap();
+        }
+        queue.counts.synced_count.store(2, Relaxed);
+        queue.update_files(now, true);
+        assert!(!queue.is_full());
     }
 }

@@ -123,3 +123,17 @@ fn stall_counts_the_age_of_the_oldest_event() {
         |age_s| health.is_stalled(start + Duration::from_secs(2), Duration::from_secs(age_s));
     assert_eq!([2, 4].map(is_stalled), [false, true]);
 }
+
+#[test]
+fn archive_command_that_frees_no_space_does_not_extend_the_forecast() {
+    let directory = tempfile::tempdir().unwrap();
+    let free_bytes = count_free_bytes(directory.path()).unwrap();
+    for (previous_free_bytes, expected_days) in [(1, MAX_REMAINING_DAYS), (100 * free_bytes, 0)] {
+        let mut thread = open_audit_thread(directory.path(), 1 << 20);
+        thread.health.is_archiving.store(true, Relaxed);
+        thread.growth_rate.add_events(1, free_bytes as usize);
+        thread.health.free_bytes.store(previous_free_bytes, Relaxed);
+        thread.update_capacity(false);
+        assert_eq!(thread.metrics.audit_remaining_days.get(), i64::from(expected_days));
+    }
+}

@@ -123,17 +123,17 @@ mod tests {
     use std::fs::File;
     use std::io::Write;
     use std::os::fd::OwnedFd;
+    use std::time::Duration;
 
     use keymend_store::audit::Ring;
 
     use super::*;
 
     #[test]
+    #[ignore = "needs io_uring; .ci/io-uring runs it"]
     fn thread_replaces_io_uring_after_a_failed_submission() {
         use super::super::ring_io::RingIo;
-        let Ok(writer) = UringWriter::new(EventSender::create_channel().0) else {
-            return eprintln!("skipped: this system has no io_uring");
-        };
+        let writer = UringWriter::new(EventSender::create_channel().0).unwrap();
         let mut io = RingIo::Uring(writer.into());
         io.replace_failed_writer();
         let RingIo::Uring(writer) = &mut io else { panic!("a working writer was replaced") };
@@ -144,10 +144,13 @@ mod tests {
 
     /// T4
     #[tokio::test]
-    async fn finished_write_waits_for_an_earlier_one() {
+    #[ignore = "needs io_uring; .ci/io-uring runs it"]
+    async fn finished_write_waits_for_an_earlier_one_with_io_uring() {
         let (events, mut completions) = EventSender::create_channel();
-        let Ok(mut writer) = UringWriter::new(events) else {
-            return eprintln!("skipped: this system has no io_uring");
+        let mut writer = UringWriter::new(events).unwrap();
+        let mut wait_for_completion = async || {
+            let event = tokio::time::timeout(Duration::from_secs(60), completions.recv()).await;
+            assert!(event.is_ok(), "no write has ended");
         };
         let directory = tempfile::tempdir().unwrap();
         let (mut ring, _) = Ring::create(directory.path()).unwrap();
@@ -161,12 +164,12 @@ mod tests {
         first.file = File::from(OwnedFd::from(socket)).into();
         [first, second].into_iter().for_each(|write| writer.submit_write(write).unwrap());
         while writer.writes[1].1.is_none() {
-            completions.recv().await;
+            wait_for_completion().await;
             assert!(writer.take_result().is_none());
         }
         drop(reader);
         let result = loop {
-            completions.recv().await;
+            wait_for_completion().await;
             if let Some(result) = writer.take_result() {
                 break result;
             }
