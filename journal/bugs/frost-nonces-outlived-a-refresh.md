@@ -11,7 +11,7 @@ The signature share then reveals the refreshed share, although the threat model 
 **Argument.** The change only removes entries. A signer never issues an ID again, so no nonce can be used twice (S1).
 An expired nonce is refused as unknown, like one that a full pool has evicted.
 
-**Limit.** A refresh does not itself erase nonces, so within those 50 minutes the attack works, like that with stolen TLS keys.
+A refresh now also [erases the nonces that are over a minute old](tls-sessions-outlive-a-refresh.md).
 
 **Cost.** An idle pool is refilled with 4 nonces every 20 minutes.
 

@@ -9,6 +9,6 @@ and later samples raise it only slowly. So every probe looked overdue, and the c
 **Fix.** That timeout uses at least the shortest TLS handshake or exchange with the node. It is a minimum, so the next response corrects a handshake that a pause prolonged.
 It covers only the last 2 probes. A model tester showed that a minimum over the client's lifetime missed a link that became slow later.
 
-**Limit.** Until 2 probes have been slow, such a link looks like a failed holder. In the tester's case, 6 calls still left 8 keys.
+**Limit.** Until 2 probes had been slow, such a link looked like a failed holder. [A later fix](creations-left-unknown-keys.md) removed that.
 
 **Test.** `reachability_timeout_follows_the_round_trip_behind_a_proxy`.

@@ -1,14 +1,17 @@
 //! Bulk key creation.
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use keymend_crypto::Scheme;
 use keymend_types::Namespace;
-use keymend_types::api::ErrorCode;
+use keymend_types::api::{ErrorCode, WaitReason};
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 
+use crate::creation::MAX_ANSWER_AGE;
 use crate::task::unwrap_output;
 use crate::{Client, Error, Key};
 
@@ -24,7 +27,18 @@ const MAX_REQUEST_ID_COUNT: usize = 4;
 const RETRY_PERIOD: Duration = Duration::from_secs(20);
 /// The same while its holders themselves report that they cannot create the key.
 const FAULT_RETRY_PERIOD: Duration = Duration::from_secs(2);
+/// A batch fails once it has created no key for this many timeouts. With the default timeout, that
+/// leaves time for new request IDs after [`RETRY_PERIOD`].
+const MAX_TIMEOUT_COUNT: u32 = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// What the coordinator of a dealing waits for, from its queue to its settlement.
+const DEALING_WAITS: [WaitReason; 4] = [
+    WaitReason::DealingSlot,
+    WaitReason::PrepareVotes,
+    WaitReason::StoreAcknowledgements,
+    WaitReason::ConfirmVotes,
+];
 
 /// A slower batch shows a queue. Longer queues add no throughput, and make nodes look unreachable.
 const TARGET_BATCH_DURATION: Duration = Duration::from_millis(1500);
@@ -86,11 +100,37 @@ impl Client {
         (self.get_cluster_state().get_nodes().len() * CONCURRENCY_PER_NODE).min(MAX_CONCURRENCY)
     }
 
+    /// Waits until no node that answers has an open creation, refresh or move, but at most for the timeout.
+    ///
+    /// Nodes finish the creations that an interrupted caller has started. A listing lacks those keys
+    /// until then. After the timeout, the open dealings are presumably those of other callers.
+    pub async fn wait_for_dealings(&self) {
+        let is_dealing = &AtomicBool::new(false);
+        let check_node = |node_id| async move {
+            if self.shared.cluster.get_endpoint(node_id)?.confirm_reachable(MAX_ANSWER_AGE).await {
+                let waits = self.get_node_status(node_id).await?.waits;
+                let has_wait = waits.iter().any(|wait| DEALING_WAITS.contains(&wait.reason));
+                is_dealing.fetch_or(has_wait, Relaxed);
+            }
+            Ok(())
+        };
+        // A request can be between two stages that a status shows, so one idle round proves nothing.
+        let wait_until_idle = async {
+            let mut idle_count = 0;
+            while idle_count < 2 {
+                tokio::time::sleep(RETRY_DELAY).await;
+                self.call_every_node(check_node).await;
+                idle_count = if is_dealing.swap(false, Relaxed) { 0 } else { idle_count + 1 };
+            }
+        };
+        let _ = tokio::time::timeout(self.timeout, wait_until_idle).await;
+    }
+
     /// Creates `counts` keys, at most about `concurrency` at once, and passes each to `handle_key`.
     ///
     /// Unlike [`Self::create_keys`], this adapts to the cluster's capacity, keeps no key in memory, and
-    /// retries a request ID for 20 s whatever the timeout. After a key has failed, it finishes those in
-    /// flight and returns that error. An error of `handle_key` ends it at once.
+    /// retries a request ID for 20 s. A batch fails after 4 timeouts without a new key. The call then
+    /// finishes the batches in flight and returns that error. An error of `handle_key` ends it at once.
     ///
     /// Batches run as tasks, so that the verification of certificates uses all threads of the runtime.
     pub async fn create_keys_in_bulk<E: From<Error>>(
@@ -178,6 +218,10 @@ async fn create_batch(
     mut cell_id: Option<u32>,
 ) -> (Vec<Key>, Option<Error>) {
     let (mut keys, mut last_error) = (Vec::with_capacity(count), None);
+    let (client, mut progressed_at) = (client.pin_layout(), Instant::now());
+    // A call with less time than the timeout could leave keys that it does not return.
+    let has_time =
+        |progressed_at: Instant| progressed_at.elapsed() < client.timeout * (MAX_TIMEOUT_COUNT - 1);
     for _ in 0..MAX_REQUEST_ID_COUNT {
         let mut request_ids = match client.choose_request_ids(count - keys.len(), cell_id).await {
             Ok(request_ids) => request_ids,
@@ -190,11 +234,17 @@ async fn create_batch(
         };
         let (mut timers, mut is_refused) = (HashMap::<_, RetryTimer>::new(), false);
         loop {
+            if last_error.is_some() && !has_time(progressed_at) {
+                return (keys, last_error);
+            }
             let results = client.create_keys_with_ids(namespace, scheme, &request_ids).await;
             let now = Instant::now();
             for (request_id, result) in std::mem::take(&mut request_ids).into_iter().zip(results) {
                 match result {
-                    Ok(key) => keys.push(key),
+                    Ok(key) => {
+                        keys.push(key);
+                        progressed_at = now;
+                    }
                     Err(error) => {
                         let is_retried =
                             timers.entry(request_id).or_default().record_failure(&error, now);
@@ -213,7 +263,7 @@ async fn create_batch(
         if keys.len() == count {
             return (keys, None);
         }
-        if is_refused {
+        if is_refused || !has_time(progressed_at) {
             break;
         }
     }

@@ -9,11 +9,11 @@ use std::time::{Duration, SystemTime};
 use keymend_api::{ClusterFile, Environment, FileError, read_key_file, validate_sign_arguments};
 use keymend_crypto::identity::{PreparedPublicKey, PublicKey, SigningKey};
 use keymend_types::api::{
-    ErrorCode, Item, MAX_CLOCK_SKEW, MAX_EXPIRY_MS, Operation, Request, Response, SignArguments,
-    SignatureOutput, sign_batch,
+    ErrorCode, Item, MAX_CLOCK_SKEW, MAX_EXPIRY_MS, Operation, Request, RequestError, Response,
+    SignArguments, SignatureOutput, sign_batch,
 };
 use keymend_types::attempts::DEFAULT_LATENCY_TARGET;
-use keymend_types::cluster::ClusterState;
+use keymend_types::cluster::{ClusterState, LayoutId};
 use keymend_types::{ClusterId, KeyId, RequestId};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
@@ -27,7 +27,7 @@ use crate::dealing_reports::DealingReports;
 use crate::environment::{EnvironmentRng, SystemEnvironment};
 use crate::pacing::Pacing;
 use crate::upload::UploadTraffic;
-use crate::{Error, Key, Result};
+use crate::{EffectiveStatus, Error, Key, Result};
 
 /// A longer call would outlive the latest expiry that nodes accept.
 pub(crate) const MAX_TIMEOUT: Duration =
@@ -43,6 +43,8 @@ pub struct Client {
     pub(crate) holder_timeout: Duration,
     /// How long a creation that 3 holders have failed to coordinate is repeated.
     pub(crate) failure_timeout: Duration,
+    /// The layout that was the newest when the creation began.
+    pub(crate) pinned_layout: Option<LayoutId>,
 }
 
 pub(crate) struct Shared {
@@ -154,6 +156,7 @@ impl Client {
             latency_target: DEFAULT_LATENCY_TARGET,
             holder_timeout: Duration::ZERO,
             failure_timeout: Duration::MAX,
+            pinned_layout: None,
         }
     }
 
@@ -184,9 +187,14 @@ impl Client {
         }
     }
 
-    /// Like [`Self::update_cluster_file`], but opens no connection. It suits the end of any program.
+    /// Like [`Self::update_cluster_file`], but opens no connection, and ends within the timeout.
+    /// It suits the end of any program.
     pub async fn flush_cluster_file(&self) {
-        self.shared.cluster.update_file(self.timeout).await;
+        // Another process can hold the file's lock for longer than the timeout.
+        let update = self.shared.cluster.update_file(self.timeout / 2);
+        if tokio::time::timeout(self.timeout, update).await.is_err() {
+            tracing::warn!(timeout = ?self.timeout, "the cluster file is locked or slow, so it can be outdated");
+        }
     }
 
     /// Returns a clone whose calls have another timeout. Nodes drop a signing request at its end.
@@ -357,6 +365,11 @@ impl fmt::Debug for Client {
 
 pub(crate) fn extract_key(result: Result<Response>) -> Result<Key> {
     match result? {
+        // T7: the node has answered before it learned of the destruction.
+        Response::Key(key) if key.status == EffectiveStatus::Destroyed => {
+            let message = format!("key_id {} has the status Destroyed", key.record.key_id);
+            Err(RequestError::new(ErrorCode::KeyDisabled, message).into())
+        }
         Response::Key(key) => Ok(key),
         _ => unreachable!("a verified response matches its operation"),
     }

@@ -283,6 +283,23 @@ impl Client {
         Exclusions::from_reports(reports).check_holders(holders)
     }
 
+    /// Returns whether other nodes answer while the unreachable `endpoint` does not, and probes them
+    /// if that is unknown. Only then can another node or request ID do better.
+    pub(crate) fn has_failed_alone(&self, endpoint: &Endpoint) -> bool {
+        let view = self.shared.cluster.get_view();
+        let is_overtaken = endpoint.is_overtaken(view.endpoints.values());
+        for other in view.endpoints.values().filter(|_| !is_overtaken) {
+            other.check_reachability(MAX_ANSWER_AGE / 4);
+        }
+        is_overtaken
+    }
+
+    /// V2: returns a client that accepts new keys of the present layout for as long as that is active.
+    pub(crate) fn pin_layout(&self) -> Self {
+        let newest = self.get_cluster_state().get_newest_layout().map(|layout| layout.get_id());
+        Self { pinned_layout: self.pinned_layout.or(newest), ..self.clone() }
+    }
+
     /// Fails if `request`, first sent `age` ago, is a creation whose holders cannot finish it.
     ///
     /// `failed` are the nodes that have answered it with `unavailable`.
@@ -304,6 +321,7 @@ impl Client {
         for node_id in holders {
             let is_reachable = |endpoint: &&Arc<Endpoint>| {
                 endpoint.check_reachability(MAX_ANSWER_AGE) != Reachability::Unreachable
+                    || !self.has_failed_alone(endpoint)
             };
             let endpoint = view.endpoints.get(&node_id).filter(is_reachable);
             drop(reports.request_report(endpoint.ok_or(Error::Unreachable(node_id))?));

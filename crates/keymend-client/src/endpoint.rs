@@ -70,6 +70,8 @@ struct Health {
     /// Why the latest attempt to connect failed, until the node answers again.
     failure: Option<Error>,
     last_answer: Option<Instant>,
+    /// When the newest of the answered requests was sent.
+    answered_request_at: Option<Instant>,
     /// When the oldest unanswered probe started.
     probed_at: Option<Instant>,
     /// The running probe. It ends early with the runtime of the caller that started it.
@@ -213,6 +215,7 @@ impl Health {
         self.record_response_time(duration);
         // Any request takes at least as long as a probe.
         let now = Instant::now();
+        self.answered_request_at = self.answered_request_at.max(Some(now - duration));
         if duration < self.response_time.predict_duration(now) {
             self.response_time.record_response(now, now - duration);
         }
@@ -297,6 +300,19 @@ impl Endpoint {
             }
             let _ = timeout(SILENCE_TIMEOUT, progress).await;
         }
+    }
+
+    /// Returns whether connecting has failed, or one of `others` has answered a much later request
+    /// than this node's open probe. Otherwise, the client's own link may have become slow.
+    pub(crate) fn is_overtaken<'a>(&self, mut others: impl Iterator<Item = &'a Arc<Self>>) -> bool {
+        let probed_at = match &*self.health.lock() {
+            health if health.failure.is_some() => return true,
+            health => health.probed_at,
+        };
+        probed_at.is_some_and(|probed_at| {
+            let min_sent_at = Some(probed_at + REACHABILITY_TIMEOUT / 2);
+            others.any(|other| other.health.lock().answered_request_at >= min_sent_at)
+        })
     }
 
     /// Returns why the node has not answered in time.

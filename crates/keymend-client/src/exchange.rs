@@ -39,7 +39,7 @@ pub(crate) fn encode_requests(requests: &[Request], hint: &AttemptHint) -> HttpR
             }
         }
     };
-    let hint = matches!(first.item.operation, Operation::Sign(_))
+    let hint = (*hint != AttemptHint::default() && !first.item.operation.is_key_read())
         .then(|| (HeaderName::from_static(HINT_HEADER), format_hint(hint)));
     let cosignatures = (!first.cosignatures.is_empty()).then(|| {
         (HeaderName::from_static(COSIGNATURE_HEADER), format_cosignatures(&first.cosignatures))

@@ -122,6 +122,11 @@ impl KeyScan {
         unresolved.or(self.ranges.front().map(|range| range.cursor)).map(|cursor| cursor.encode())
     }
 
+    /// Returns the unresolved keys so far, for a caller that stops before the end.
+    pub fn list_unresolved_keys(&self) -> Vec<KeyId> {
+        self.unresolved.iter().map(|(key_id, _)| *key_id).collect()
+    }
+
     /// Fails if keys are unresolved, and queues a range for each of them.
     fn finish_scan(&mut self) -> Result<()> {
         let mut key_ids = Vec::new();

@@ -31,7 +31,7 @@ impl Client {
     ) -> Vec<Result<Key>> {
         let mut sync = JoinSet::new();
         sync.spawn(timeout_at(deadline, self.clone().merge_independent_states()));
-        let results = self.execute_items(items, deadline).await;
+        let results = self.pin_layout().execute_items(items, deadline).await;
         let omissions = match results.iter().any(Result::is_ok) {
             true => sync.join_next().await.and_then(|joined| joined.ok()?.ok()),
             false => None,

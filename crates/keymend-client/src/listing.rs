@@ -9,7 +9,7 @@ use http::HeaderValue;
 use http::header::{ACCEPT, CONTENT_TYPE};
 use keymend_api::BINARY_PAGE_TYPE;
 use keymend_crypto::THRESHOLD;
-use keymend_types::api::{ErrorCode, KeyPage, Operation, Request, Response};
+use keymend_types::api::{AttemptHint, ErrorCode, KeyPage, Operation, Request, Response};
 use keymend_types::cluster::{MAX_HOLDERS_PER_ZONE, Member, count_placeable};
 use keymend_types::encoding::decode_value;
 use keymend_types::list::{Cursor, Filter, Frontier};
@@ -18,6 +18,7 @@ use rand::Rng;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::dispatch::build_first_hint;
 use crate::endpoint::{Endpoint, Reachability};
 use crate::exchange::{decode_results, encode_requests};
 use crate::key_votes::count_independent;
@@ -123,10 +124,10 @@ impl Client {
 
 impl PageRequest<'_> {
     async fn collect_pages(&mut self, deadline: Instant) -> Result<()> {
-        let mut last_error = None;
+        let (mut last_error, mut overloaded) = (None, BTreeSet::new());
         loop {
             let finished = self.responses.try_join_next();
-            if !self.start_attempts(finished.is_some())? {
+            if !self.start_attempts(finished.is_some(), deadline)? {
                 return Ok(());
             }
             if Instant::now() >= deadline {
@@ -153,6 +154,16 @@ impl PageRequest<'_> {
             if self.is_refusal_final(error.get_code()) && !error.is_retryable() {
                 return Err(error);
             }
+            if error.get_code() == Some(ErrorCode::Overloaded) {
+                overloaded.insert(endpoint.node_id);
+                let state = self.client.get_cluster_state();
+                // S6: a listing waits for an overload to end for half of its timeout.
+                if deadline - Instant::now() <= self.client.timeout / 2
+                    && count_independent(&state, overloaded.iter().copied()) >= THRESHOLD
+                {
+                    return Err(error);
+                }
+            }
             // S6: each attempt makes a whole cell scan its keys.
             if error.get_code().is_some_and(|code| code.is_retryable()) {
                 sleep(CHECK_INTERVAL).await;
@@ -171,7 +182,7 @@ impl PageRequest<'_> {
 
     /// Returns false once 3 nodes that could hold a key together have answered. Until then, it
     /// keeps enough attempts in flight for that, but judges none while a response waits to be merged.
-    fn start_attempts(&mut self, has_unmerged_response: bool) -> Result<bool> {
+    fn start_attempts(&mut self, has_unmerged_response: bool, deadline: Instant) -> Result<bool> {
         let (view, now) = (self.client.shared.cluster.get_view(), Instant::now());
         let cells = &view.state.get_newest_layout().ok_or(Error::MissingLayout)?.get_layout().cells;
         let members = &cells[self.cell_selector % cells.len()].members;
@@ -220,8 +231,11 @@ impl PageRequest<'_> {
                 expected_zones.push(zone);
                 self.attempts.insert(endpoint.node_id, Attempt::Sent(now));
                 let (endpoint, request) = (endpoint.clone(), self.request.clone());
-                self.responses
-                    .spawn(async move { (endpoint.clone(), fetch_page(endpoint, request).await) });
+                let age_ms = (now + self.client.timeout - deadline).as_millis() as u32;
+                let hint = AttemptHint { age_ms, ..build_first_hint(now, deadline) };
+                self.responses.spawn(async move {
+                    (endpoint.clone(), fetch_page(endpoint, request, hint).await)
+                });
             }
         }
         // Any cell can serve the page.
@@ -289,9 +303,13 @@ impl PageRequest<'_> {
     }
 }
 
-async fn fetch_page(endpoint: Arc<Endpoint>, request: Request) -> Result<KeyPage> {
+async fn fetch_page(
+    endpoint: Arc<Endpoint>,
+    request: Request,
+    hint: AttemptHint,
+) -> Result<KeyPage> {
     let requests = [request];
-    let mut encoded = encode_requests(&requests, &Default::default());
+    let mut encoded = encode_requests(&requests, &hint);
     encoded.headers.push((ACCEPT, HeaderValue::from_static(BINARY_PAGE_TYPE)));
     let response = endpoint.send_request(encoded).await?;
     // An earlier or a later release answers in JSON.

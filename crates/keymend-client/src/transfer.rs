@@ -16,8 +16,10 @@ impl Client {
             .into_iter()
             .map(|arguments| self.build_item(Operation::ImportKey(arguments.into())))
             .collect();
-        let results =
-            map_chunks(items, |items| self.execute_items(items, self.compute_deadline())).await;
+        let results = map_chunks(items, |items| async move {
+            self.pin_layout().execute_items(items, self.compute_deadline()).await
+        })
+        .await;
         results.into_iter().map(extract_key).collect()
     }
 

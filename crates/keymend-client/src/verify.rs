@@ -45,7 +45,12 @@ impl Client {
                     self.verify_certificate(&cluster.get_state(), request, key)?;
                 }
                 check_origin(request, &key.record)?;
-                return Ok(Response::Key(key.resolve_status(&cluster.get_state())));
+                let state = cluster.get_state();
+                // S7: the holders have just confirmed a dealing, and one node's word proves no loss.
+                if key.is_unrecoverable() && !request.item.operation.is_key_read() {
+                    return Ok(Response::Key(Key::new(key.certified.clone(), &state, false)));
+                }
+                return Ok(Response::Key(key.resolve_status(&state)));
             }
             _ => require(false, "the response belongs to another operation")?,
         }
@@ -98,9 +103,12 @@ impl Client {
         if request.item.operation.is_creation() {
             // V2: the stolen keys of fenced incarnations or retired nodes must not certify a new key.
             // A key whose holders do not change keeps its layout. See journal/creation-tokens.md.
-            let placement = state.get_newest_layout().ok_or(Error::MissingLayout)?;
-            let is_placed =
-                placement.select_holders(key.record.key_id.get_seed()) == key.record.holders;
+            let newest = state.get_newest_layout().ok_or(Error::MissingLayout)?.get_id();
+            let oldest = self.pinned_layout.map_or(newest, |pinned| pinned.min(newest));
+            let is_placed = state.get_active_layouts().any(|placement| {
+                placement.get_id() >= oldest
+                    && placement.select_holders(key.record.key_id.get_seed()) == key.record.holders
+            });
             require(is_placed, "the key has not moved to its holders in the newest layout")?;
             let is_current = key.certificate.has_current_signers(&key.record.holders, state);
             require(is_current, "a signer of the certificate is not a current incarnation")?;

@@ -34,6 +34,8 @@ pub(crate) enum Event {
     KeyFound { requester: Requester, request: Box<Request>, key: KeyDetails },
     /// A read has found `version`, but only a higher one has 3 shares, and a holder says that it has settled.
     KeyOutdated { requester: Requester, request: Box<Request>, version: crate::key::VersionId },
+    /// S9: this node takes part in an authorized refresh of this version.
+    RefreshStarted(Arc<KeyRecord>),
     /// The settle certificate of a version that the node held has become durable.
     VersionSettled(Arc<KeyRecord>),
     /// `sender`, which can be this node, has a reason to think that this node's entry is outdated.

@@ -23,6 +23,7 @@ mod entropy;
 mod entry_map;
 pub mod erasure;
 mod event;
+mod fair_queue;
 mod flow;
 pub mod health;
 mod invariant;

@@ -76,7 +76,7 @@ impl Lifecycle {
     ) {
         match result {
             LifecycleResult::VerifiedPlan(dealing_id, assignment, dealing) => {
-                self.distribute_dealing(context, dealing_id, assignment, dealing)
+                self.accept_plan(context, dealing_id, assignment, dealing)
             }
             LifecycleResult::InvalidPlan { coordinator, dealing_id, error } => {
                 self.refuse_dealing(context, coordinator, dealing_id, error)

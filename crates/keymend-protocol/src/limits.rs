@@ -5,6 +5,9 @@ use std::time::Duration;
 use crate::api::MAX_BATCH_SIZE;
 use crate::attempts::DEFAULT_LATENCY_TARGET;
 
+/// S9: a refresh uses no TLS session, and its shares use no FROST nonce, that was older than this.
+pub(crate) const MAX_SECRET_AGE: Duration = Duration::from_secs(60);
+
 /// How much work a node holds, or does at once (R9, S6).
 ///
 /// Production uses the defaults. The simulator draws values down to 1, so that a run with a few keys
@@ -52,7 +55,7 @@ pub struct Limits {
     pub swept_keys_per_slice: usize,
     /// Dealings and settlements that a node coordinates at once. They share frames and fsyncs.
     pub dealing_window: usize,
-    /// Creations and refreshes that wait for that window.
+    /// Creations and refreshes of a sole client that wait for that window. All clients have twice as many.
     pub queued_dealings: usize,
     /// Refreshes of one key that wait for their predecessor.
     pub deferred_refreshes_per_key: usize,

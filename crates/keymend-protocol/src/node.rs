@@ -168,6 +168,8 @@ impl Node {
                 Timer::WaitingDealings => {
                     self.lifecycle.start_waiting_dealings(context, reconciler)
                 }
+                Timer::HeldDealings => self.lifecycle.release_held_dealings(context),
+                Timer::WaitingListings => self.listings.start_waiting_listings(context),
                 Timer::Listing(listing_id) => self.listings.finish_listing(context, listing_id),
                 Timer::Poll(poll_id) => self.listings.polls.repeat_requests(context, poll_id),
                 Timer::Link(timer) => link::handle_timer(context, timer),
@@ -323,6 +325,15 @@ impl Node {
         let call = Call { hint, received_at: self.context.get_now(), is_verified };
         self.serve_request(Requester { origin: Origin::Client(handle), call }, request);
         self.dispatch_events();
+    }
+
+    /// S6: refuses those of `handles` that are queued listings or dealings, since their callers have gone.
+    pub fn cancel_requests(&mut self, handles: &BTreeSet<RequestHandle>) {
+        for queue in [&mut self.listings.admission.waiting, &mut self.lifecycle.dealings.waiting] {
+            queue.drop_requests(&mut self.context, |requester| {
+                matches!(requester.origin, Origin::Client(handle) if handles.contains(&handle))
+            });
+        }
     }
 
     /// Returns the error for a request that a [`crate::ClientVerifier`] has rejected, and audits it.
@@ -574,6 +585,7 @@ impl Node {
             }
             Event::RecheckDue(key_id) => reconciler.recheck_key(context, key_id),
             Event::RequestAuthorized(authorized) => self.serve_authorized_request(*authorized),
+            Event::RefreshStarted(record) => self.signing.renew_secrets(context, &record),
             Event::VersionSettled(record) => {
                 self.catalog.announce_version(context, &record);
                 self.lifecycle.record_settled_refresh(context, &record);

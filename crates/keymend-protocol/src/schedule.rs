@@ -23,6 +23,10 @@ pub(crate) enum Timer {
     Signing(SigningTimer),
     /// A slot in the window of dealings has become free.
     WaitingDealings,
+    /// Sub-shares wait for the renewal of a link.
+    HeldDealings,
+    /// Listings wait for a slot.
+    WaitingListings,
     /// The listing with this ID accepts no further scan.
     Listing(u64),
     /// The status poll with this ID asks its holders again.

@@ -116,7 +116,6 @@ def test_request_without_a_quorum_times_out_and_is_logged(cluster, client, caplo
     assert f"request_id={'ab' * 16}" in message
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="docs/known-issues.md")
 def test_refused_request_is_logged(cluster, client, caplog):
     key = client.create_key("wallets", "ed25519")
     cluster.approve_change("key", "disable", key.key_id)

@@ -211,7 +211,9 @@ impl<'a> Dispatch<'a> {
         } else if self.timer.is_hedged {
             self.hedge_attempts(&nodes, now).min(interval)
         } else {
-            if best == Reachability::Unreachable {
+            if best == Reachability::Unreachable
+                && self.in_flight.iter().all(|open| self.client.has_failed_alone(&open.node.0))
+            {
                 self.results.clear();
                 self.last_error =
                     self.in_flight.pop().map(|open| Error::Unreachable(open.node.0.node_id));
@@ -358,7 +360,7 @@ impl<'a> Dispatch<'a> {
     /// S6: asks another holder if that can be on time and the budget allows it. Otherwise it waits.
     fn retry_after_overload(&mut self, node_id: NodeId, error: Error, now: Instant) -> Result<()> {
         self.overloads.record_refusal(node_id, ErrorCode::Overloaded);
-        let is_immediate = self.retries.record_refusal();
+        let is_immediate = self.retries.record_refusal() && self.timer.is_hedged;
         let is_open = !self.in_flight.is_empty()
             || (is_immediate && self.start_timely_attempt(Cause::Overload, now));
         if !is_open {
@@ -419,9 +421,7 @@ impl<'a> Dispatch<'a> {
     /// Logs a signing request that has failed or, unless it is a batch item, was late.
     fn log_result(&self, result: &Result<Response>) {
         let now = Instant::now();
-        let is_notable = result
-            .as_ref()
-            .map_or_else(Error::is_retryable, |_| self.is_late(now) && self.is_single_signature());
+        let is_notable = result.is_err() || (self.is_late(now) && self.is_single_signature());
         if is_notable
             && matches!(self.request.item.operation, Operation::Sign(_))
             && self.client.shared.pacing.lock().acquire_log_line(now)
@@ -497,9 +497,7 @@ impl<'a> Dispatch<'a> {
                     response => Some(response),
                 });
             }
-            Err(error)
-                if self.timer.is_hedged && error.get_code() == Some(ErrorCode::Overloaded) =>
-            {
+            Err(error) if error.get_code() == Some(ErrorCode::Overloaded) => {
                 permit.into_iter().for_each(RetryPermit::record_congestion);
                 return self.retry_after_overload(node_id, error, now).map(|()| None);
             }

@@ -140,6 +140,39 @@ async fn accepts_a_key_of_an_old_layout_only_from_the_newest_holders() {
     }
 }
 
+/// V2: the client learns of a drain after its key has settled, and the key's move is far away.
+#[tokio::test(start_paused = true)]
+async fn accepts_a_key_whose_layout_was_the_newest_when_the_call_began() {
+    let cluster = MockCluster::start().await;
+    let (client, shared) = (cluster.create_client(), cluster.shared.clone());
+    let (caller, first_response) = (client.clone(), std::sync::OnceLock::new());
+    cluster.set_script(move |index, _, response| {
+        if let (0, Response::Key(key)) = (index, &response) {
+            let layout = build_layout_without(2, &key.record.holders[..1]);
+            let changes = [approve_records(caller.shared.cluster_id, vec![layout])];
+            shared.state.lock().merge_changes(&changes);
+            caller.merge_changes(&changes);
+        }
+        Reply::Answer(first_response.get_or_init(|| response).clone())
+    });
+    let key = client.create_key(get_namespace(), Scheme::Ed25519).await.unwrap();
+    assert_eq!((key.record.layout.number, cluster.get_log().len()), (1, 1));
+}
+
+/// Holders that keep failing report no fault, so each request ID could be retried for 20 s.
+#[tokio::test]
+async fn bulk_creation_fails_after_four_timeouts_without_a_key() {
+    let cluster = MockCluster::start().await;
+    cluster.set_script(|_, _, _| Reply::Refuse(RequestError::new(ErrorCode::Unavailable, "")));
+    let client = cluster.create_client().with_timeout(Duration::from_millis(300));
+    let creation =
+        client.create_keys_in_bulk(get_namespace(), &[(Scheme::Ed25519, 1)], 1, |_| Ok(()));
+    let result: Result<(), Error> =
+        tokio::time::timeout(Duration::from_secs(15), creation).await.unwrap();
+    let seeds = BTreeSet::from_iter(cluster.get_log().iter().map(|entry| entry.1.derive_seed()));
+    assert!(result.is_err() && seeds.len() <= 1, "{result:?} with {} request IDs", seeds.len());
+}
+
 #[tokio::test(start_paused = true)]
 async fn rejects_an_earlier_version_as_the_result_of_a_refresh() {
     let cluster = MockCluster::start().await;

@@ -50,6 +50,27 @@ async fn takes_the_status_of_the_operators_from_their_signed_changes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_node_cannot_mark_a_new_key_as_unrecoverable() {
+    let cluster = MockCluster::start().await;
+    script_status(&cluster, 0, EffectiveStatus::Unrecoverable);
+    let key = cluster.create_client().create_key(get_namespace(), Scheme::Ed25519).await.unwrap();
+    assert_eq!(key.status, EffectiveStatus::Enabled);
+}
+
+/// T7: the client learns of the destruction while the nodes' answers are in transit.
+#[tokio::test(start_paused = true)]
+async fn read_of_a_destroyed_key_fails_although_nodes_return_it() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client();
+    let key = client.create_key(get_namespace(), Scheme::Ed25519).await.unwrap();
+    let (state, key_id) = (cluster.get_state(), key.record.key_id);
+    let record = state.propose_key_status(key_id, KeyStatus::Destroyed);
+    client.merge_changes(&[approve_records(state.get_cluster_id(), vec![record])]);
+    let error = client.get_key(key_id).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::KeyDisabled));
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_nodes_cannot_list_a_key_that_cannot_sign_as_enabled() {
     let cluster = MockCluster::start().await;
     for status in [EffectiveStatus::Unrecoverable, EffectiveStatus::Disabled] {

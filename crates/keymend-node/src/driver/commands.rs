@@ -41,7 +41,8 @@ impl Driver {
     fn execute_command(&mut self, command: Command) {
         match command {
             Command::SubmitRequests(requests, hint, reservation, reply) => {
-                for (handle, request) in self.requests.register_batch(requests, reservation, reply)
+                for (handle, request) in
+                    self.requests.register_batch(requests, hint, reservation, reply)
                 {
                     self.node.handle_request(handle, request, hint);
                 }

@@ -184,6 +184,10 @@ impl Driver {
             self.handle_event(event);
             self.execute_actions();
         }
+        let cancelled = self.requests.review_batches(start);
+        if !cancelled.is_empty() {
+            self.node.cancel_requests(&cancelled);
+        }
         // Timers come after the sockets, so that a delayed turn does not take a peer for silent.
         self.node.handle_timeout();
         self.execute_actions();
@@ -199,8 +203,13 @@ impl Driver {
         let node_deadline = node_deadline.map(|time| self.services.clock.convert_instant(time));
         let slice_deadline = self.has_background_work().then_some(now);
         let commit_deadline = (!self.writes.is_empty()).then(|| self.pacer.get_commit_time());
-        let deadlines =
-            [node_deadline, self.links.get_flush_deadline(), slice_deadline, commit_deadline];
+        let deadlines = [
+            node_deadline,
+            self.links.get_flush_deadline(),
+            slice_deadline,
+            commit_deadline,
+            self.requests.get_review_time(),
+        ];
         (now, deadlines.into_iter().flatten().fold(now + MAX_SLEEP, Instant::min))
     }
 

@@ -1,10 +1,10 @@
 //! Collects the results of each submitted batch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use keymend_protocol::api::{RequestError, Response};
+use keymend_protocol::api::{AttemptHint, ErrorCode, Operation, RequestError, Response};
 use keymend_protocol::{ClientRequest, RequestHandle};
 use tokio::sync::oneshot;
 
@@ -12,10 +12,16 @@ use crate::handle::BatchResults;
 use crate::metrics::{Metrics, OperationKind};
 use crate::server::Reservation;
 
+/// The time between two reviews of the listings and dealings.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
+
 /// The batches that wait for results. The requests of a batch have consecutive handles.
 pub(super) struct PendingRequests {
     /// By first handle.
     batches: BTreeMap<u64, Batch>,
+    /// The first handles of the listings and dealings in `batches`, each with its caller's deadline.
+    deadlines: BTreeMap<u64, Option<Instant>>,
+    review_at: Instant,
     next_handle: u64,
     metrics: Arc<Metrics>,
 }
@@ -30,13 +36,15 @@ struct Batch {
 
 impl PendingRequests {
     pub fn new(metrics: Arc<Metrics>) -> Self {
-        Self { batches: BTreeMap::new(), next_handle: 0, metrics }
+        let (batches, deadlines) = Default::default();
+        Self { batches, deadlines, review_at: Instant::now(), next_handle: 0, metrics }
     }
 
     /// Returns the requests with their handles, or none if the caller has already cancelled them.
     pub fn register_batch(
         &mut self,
         mut requests: Vec<ClientRequest>,
+        hint: AttemptHint,
         reservation: Option<Arc<Reservation>>,
         reply: oneshot::Sender<BatchResults>,
     ) -> impl Iterator<Item = (RequestHandle, ClientRequest)> + use<> {
@@ -54,10 +62,51 @@ impl PendingRequests {
                 _reservation: reservation,
                 reply,
             };
+            let operation = &requests[0].item.operation;
+            // The poll of a started listing ends by itself, and a page has no partial result.
+            let is_dealing =
+                operation.is_creation() || matches!(operation, Operation::RefreshKey(_));
+            if is_dealing || matches!(operation, Operation::ListKeys { .. }) {
+                let timeout = hint.remaining_ms.map(|ms| Duration::from_millis(ms.into()));
+                let deadline = timeout.filter(|_| is_dealing).map(|time| batch.started_at + time);
+                self.deadlines.insert(first_handle, deadline);
+            }
             self.batches.insert(first_handle, batch);
             self.next_handle += requests.len() as u64;
         }
         (first_handle..).map(RequestHandle).zip(requests)
+    }
+
+    /// Returns when [`Self::review_batches`] is due.
+    pub fn get_review_time(&self) -> Option<Instant> {
+        (!self.deadlines.is_empty()).then_some(self.review_at)
+    }
+
+    /// S6: returns the open listings and dealings whose callers have disconnected. It also answers each
+    /// batch whose deadline has passed, so that its stalled items do not withhold the other results.
+    pub fn review_batches(&mut self, now: Instant) -> BTreeSet<RequestHandle> {
+        let mut cancelled = BTreeSet::new();
+        if self.get_review_time().is_none_or(|review_at| now < review_at) {
+            return cancelled;
+        }
+        self.review_at = now + REVIEW_INTERVAL;
+        let ended = self.deadlines.extract_if(.., |first_handle, deadline| {
+            self.batches[first_handle].reply.is_closed() || deadline.is_some_and(|end| now >= end)
+        });
+        for (first_handle, _) in ended.collect::<Vec<_>>() {
+            let batch = &self.batches[&first_handle];
+            let open = (first_handle..).zip(&batch.items).filter(|(_, item)| item.1.is_none());
+            let handles: Vec<_> = open.map(|(handle, _)| RequestHandle(handle)).collect();
+            if batch.reply.is_closed() {
+                cancelled.extend(handles);
+                continue;
+            }
+            let message = "remaining_ms elapsed before the holders had finished the dealing";
+            for handle in handles {
+                self.add_result(handle, Err(RequestError::new(ErrorCode::Unavailable, message)));
+            }
+        }
+        cancelled
     }
 
     /// Records one result, and answers its batch if it was the last.
@@ -73,6 +122,7 @@ impl PendingRequests {
         if batch.missing_count == 0
             && let Some(Batch { items, reply, .. }) = self.batches.remove(&first_handle)
         {
+            self.deadlines.remove(&first_handle);
             let _ = reply.send(items.into_iter().filter_map(|(_, result)| result).collect());
         }
     }

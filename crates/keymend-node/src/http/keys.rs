@@ -19,6 +19,7 @@ use super::submission::{Hinted, Submission};
 #[utoipa::path(
     post,
     path = "/v1/keys",
+    params(Submission),
     request_body = CreateKeyBody,
     responses((status = OK, body = KeyBody), HttpError),
     security(("client_signature" = [])),
@@ -36,6 +37,7 @@ pub(super) async fn create_key(
     path = "/v1/keys",
     params(
         ListKeysQuery,
+        Submission,
         ("keymend-accept-undetermined" = Option<String>, Header, description = "With `1`, a key without a verdict has the status `undetermined` or is in `unresolved_key_ids`. Otherwise it fails the page."),
     ),
     responses((status = OK, body = KeyPageBody), HttpError),
@@ -124,7 +126,7 @@ pub(super) async fn sign_payload(
 #[utoipa::path(
     post,
     path = "/v1/keys/{key_id}/refresh",
-    params(PathKeyId),
+    params(PathKeyId, Submission),
     request_body = RefreshKeyBody,
     responses((status = OK, body = KeyBody), HttpError),
     security(("client_signature" = [])),
@@ -157,6 +159,7 @@ pub(super) async fn sign_batch(
 #[utoipa::path(
     post,
     path = "/v1/create",
+    params(Submission),
     request_body = BatchBody<CreateKeyBody>,
     responses((status = OK, body = BatchResults<KeyBody>), HttpError),
     security(("client_signature" = [])),
@@ -172,6 +175,7 @@ pub(super) async fn create_batch(
 #[utoipa::path(
     post,
     path = "/v1/refresh",
+    params(Submission),
     request_body = BatchBody<RefreshKeyBody>,
     responses((status = OK, body = BatchResults<KeyBody>), HttpError),
     security(("client_signature" = [])),
@@ -187,6 +191,7 @@ pub(super) async fn refresh_batch(
 #[utoipa::path(
     post,
     path = "/v1/import",
+    params(Submission),
     request_body = BatchBody<TransferBody>,
     responses((status = OK, body = BatchResults<KeyBody>), HttpError),
     security(("client_signature" = [])),

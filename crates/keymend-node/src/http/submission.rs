@@ -37,7 +37,8 @@ const JOB_COST: usize = 512;
 
 type ItemResult<T> = Result<T, RequestError>;
 
-/// A request with an `Authorization` header. Every signer and dealer verifies it again (T4).
+/// A request with an `Authorization` header, which every signer and dealer verifies again (T4), and
+/// an optional [`HINT_HEADER`].
 pub(super) struct Submission {
     node: NodeHandle,
     pub(super) caller: Arc<Caller>,
@@ -46,7 +47,7 @@ pub(super) struct Submission {
     cosignatures: Vec<Cosignature>,
 }
 
-/// A [`Submission`] with its [`HINT_HEADER`] and its [`COSIGNATURE_HEADER`], which are optional.
+/// A [`Submission`] with its optional [`COSIGNATURE_HEADER`].
 pub(super) struct Hinted(pub(super) Submission);
 
 impl FromRequestParts<NodeHandle> for Submission {
@@ -56,11 +57,12 @@ impl FromRequestParts<NodeHandle> for Submission {
         let header = parts.headers.get(AUTHORIZATION).ok_or_else(|| {
             RequestError::new(ErrorCode::Unauthenticated, "the Authorization header is missing")
         })?;
+        let hint = parts.headers.get(HINT_HEADER).and_then(|value| value.to_str().ok());
         Ok(Self {
             authorization: parse_authorization(header.to_str().unwrap_or_default())?,
+            hint: parse_hint(hint.unwrap_or_default())?,
             node: node.clone(),
             caller: parts.extensions.remove().expect("the server adds the caller"),
-            hint: AttemptHint::default(),
             cosignatures: Vec::new(),
         })
     }
@@ -71,32 +73,39 @@ impl FromRequestParts<NodeHandle> for Hinted {
 
     async fn from_request_parts(parts: &mut Parts, node: &NodeHandle) -> Result<Self, HttpError> {
         let submission = Submission::from_request_parts(parts, node).await?;
-        let header = parts.headers.get(HINT_HEADER).and_then(|value| value.to_str().ok());
-        let hint = parse_hint(header.unwrap_or_default())?;
         // Repeated headers form one list, with one limit.
         let values = parts.headers.get_all(COSIGNATURE_HEADER).iter();
         let values: Vec<_> =
             values.map(|value| String::from_utf8_lossy(value.as_bytes())).collect();
         let cosignatures = parse_cosignatures(&values.join(","))?;
-        Ok(Self(Submission { hint, cosignatures, ..submission }))
+        Ok(Self(Submission { cosignatures, ..submission }))
+    }
+}
+
+impl IntoParams for Submission {
+    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+        let hint = "The call's deadline and history, such as `remaining_ms=250&age_ms=50`. docs/reference/api.md lists the fields.";
+        vec![describe_header(HINT_HEADER, hint)]
     }
 }
 
 impl IntoParams for Hinted {
-    fn into_params(_: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
+    fn into_params(get_location: impl Fn() -> Option<ParameterIn>) -> Vec<Parameter> {
         let cosignatures = "The co-signatures that the key's policy requires: `COSIGNER.SIGNATURE` in hex, separated by commas.";
-        let hint = "The call's deadline and history, such as `remaining_ms=250&age_ms=50`. docs/reference/api.md lists the fields.";
-        let build_parameter = |(name, description)| {
-            ParameterBuilder::new()
-                .name(name)
-                .parameter_in(ParameterIn::Header)
-                .required(Required::False)
-                .description(Some(description))
-                .schema(Some(Object::with_type(Type::String)))
-                .build()
-        };
-        [(HINT_HEADER, hint), (COSIGNATURE_HEADER, cosignatures)].map(build_parameter).into()
+        let mut parameters = Submission::into_params(get_location);
+        parameters.push(describe_header(COSIGNATURE_HEADER, cosignatures));
+        parameters
     }
+}
+
+fn describe_header(name: &str, description: &str) -> Parameter {
+    ParameterBuilder::new()
+        .name(name)
+        .parameter_in(ParameterIn::Header)
+        .required(Required::False)
+        .description(Some(description))
+        .schema(Some(Object::with_type(Type::String)))
+        .build()
 }
 
 impl Submission {

@@ -54,14 +54,12 @@ impl Lifecycle {
         requester: Requester,
         request: Request,
     ) {
-        let queued_count = self.dealings.waiting.len();
-        if queued_count >= context.limits.queued_dealings {
-            let message = format!("node_id {} has {queued_count} dealings queued", context.id);
-            return context
-                .send_response(requester, Err(RequestError::new(ErrorCode::Overloaded, message)));
-        }
-        self.dealings.waiting.push_back((requester, request));
+        self.queue_dealing(context, (requester, request));
         self.start_waiting_dealings(context, reconciler);
+    }
+
+    fn queue_dealing(&mut self, context: &mut Context, call: (Requester, Request)) {
+        self.dealings.waiting.push_request(context, 2 * context.limits.queued_dealings, call);
     }
 
     /// Counts the dealings that can start before `limit` sessions are open.
@@ -99,7 +97,7 @@ impl Lifecycle {
         while !self.dealings.waiting.is_empty()
             && self.count_free_slots(context.limits.dealing_window) > 0
             && self.count_admitted_dealings(context, super::MIN_REQUEST_WINDOW) > 0
-            && let Some((requester, request)) = self.dealings.waiting.pop_front()
+            && let Some((requester, request)) = self.dealings.waiting.pop_request(context)
         {
             let result = match request.item.operation {
                 Operation::ImportKey(ref arguments) => {
@@ -114,6 +112,9 @@ impl Lifecycle {
                 context.send_response(requester, Err(error));
             }
         }
+        // S6: a creation that ends after its caller has given up leaves a key that nobody knows.
+        let max_duration = self.dealings.timeout.get();
+        self.dealings.waiting.expire_requests(context, max_duration, Timer::WaitingDealings);
     }
 
     fn start_creation(
@@ -431,8 +432,8 @@ impl Lifecycle {
     /// Lets the waiting requests use the slot of a dealing or a settlement of `key_id` that has ended.
     pub(crate) fn resume_waiting_dealings(&mut self, context: &mut Context, key_id: Option<KeyId>) {
         let deferred = key_id.and_then(|key_id| self.dealings.deferred.remove(&key_id));
-        for refresh in deferred.into_iter().flatten().rev() {
-            self.dealings.waiting.push_front(refresh);
+        for refresh in deferred.into_iter().flatten() {
+            self.queue_dealing(context, refresh);
         }
         // A timer, because `start_waiting_dealings` can be among the callers.
         if !self.dealings.waiting.is_empty() {

@@ -12,10 +12,11 @@ mod import;
 mod participant;
 mod plan;
 mod release;
+mod renewal;
 mod seed;
 mod time;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,7 @@ use self::participant::Participation;
 use self::seed::SeedIndex;
 use crate::api::{Request, RequestError, WaitList, WaitReason};
 use crate::cluster::LayoutId;
+use crate::fair_queue::RequestQueue;
 use crate::flow::FlowWindow;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::{Endorsement, HeldVersion, KeyEntry, KeyRecord, Stage, VersionId};
@@ -93,10 +95,11 @@ const BATCHED_DEALING_COUNT: usize = 24;
 pub(crate) struct Dealings {
     coordinated: BTreeMap<DealingId, coordinator::DealingCoordination>,
     /// Client requests that wait for a slot in the window.
-    waiting: VecDeque<(Requester, Request)>,
+    pub(crate) waiting: RequestQueue,
     /// Refreshes that wait for this node's dealing or settlement of the same key.
     deferred: BTreeMap<KeyId, Vec<(Requester, Request)>>,
     participations: BTreeMap<DealingId, Participation>,
+    held: Vec<renewal::HeldDealing>,
     /// The participations that have the plan of a creation.
     started_creations: SeedIndex,
     /// The creations whose sub-shares a job is combining.
@@ -116,9 +119,10 @@ impl Default for Dealings {
     fn default() -> Self {
         Self {
             coordinated: BTreeMap::new(),
-            waiting: VecDeque::new(),
+            waiting: RequestQueue::default(),
             deferred: BTreeMap::new(),
             participations: BTreeMap::new(),
+            held: Vec::new(),
             started_creations: SeedIndex::default(),
             combining_creations: SeedIndex::default(),
             opened: BTreeMap::new(),
@@ -133,7 +137,11 @@ impl Default for Dealings {
 impl Dealings {
     pub(crate) fn count_sessions(&self) -> usize {
         let deferred_count: usize = self.deferred.values().map(Vec::len).sum();
-        self.coordinated.len() + self.waiting.len() + deferred_count + self.participations.len()
+        self.coordinated.len()
+            + self.waiting.count_requests()
+            + deferred_count
+            + self.participations.len()
+            + self.held.len()
     }
 
     pub(crate) fn check_invariants(&self, limits: &Limits, has_jobs: bool) -> InvariantResult {
@@ -195,7 +203,7 @@ impl Dealings {
     }
 
     pub(crate) fn collect_waits(&self, waits: &mut WaitList) {
-        waits.add_waiters(WaitReason::DealingSlot, self.waiting.len(), []);
+        waits.add_waiters(WaitReason::DealingSlot, self.waiting.count_requests(), []);
         waits.add_waiters(
             WaitReason::EarlierDealing,
             self.deferred.values().map(Vec::len).sum(),

@@ -34,6 +34,8 @@ const SIMULTANEOUS_WINDOW: Duration = Duration::from_secs(1);
 const MIN_SHARED_CLOCK_FORMAT: u8 = 8;
 /// A replaced link still delivers for this long and a round trip, since the other end switches later.
 const REPLACED_LINK_GRACE: Duration = Duration::from_millis(500);
+/// R11: a renewed link also delivers the frames that background work has queued on a slow path.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(4);
 
 pub(crate) fn handle_link_opened(context: &mut Context, link_id: LinkId, info: LinkInfo) {
     // After a heartbeat, the other end would replace its working link with this one.
@@ -356,7 +358,10 @@ fn adopt_link(
             peer.link_id = Some(link_id);
         }
         if is_same_process {
-            let grace = REPLACED_LINK_GRACE + peer.round_trip.unwrap_or_default();
+            let queue_time = MAX_QUEUE_TIME.min(context.limits.link_lifetime / 12);
+            let grace = REPLACED_LINK_GRACE
+                + peer.round_trip.unwrap_or_default()
+                + queue_time * u32::from(is_renewal && is_preferred);
             context.start_timer(grace, LinkTimer::Close(replaced_id));
         } else {
             close_link(context, replaced_id);

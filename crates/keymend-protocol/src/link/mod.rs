@@ -17,6 +17,7 @@ mod page;
 mod persistence;
 mod process;
 mod pull;
+mod renewal;
 mod staging;
 mod startup;
 mod verification;

@@ -11,6 +11,7 @@
 //! If the scans of nodes with all their shares make no page, the other scans count too, and the page
 //! names the keys that they leave unresolved. So one corrupt node cannot add such a key.
 
+mod admission;
 mod candidates;
 mod poll;
 mod scan;
@@ -24,6 +25,7 @@ pub use keymend_types::list::{Cursor, Filter, Frontier};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use self::admission::PageAdmission;
 use self::candidates::{Candidate, Candidates};
 pub use self::poll::Holding;
 use self::poll::Polls;
@@ -35,6 +37,7 @@ use crate::api::{
 use crate::catalog::{self, Row};
 use crate::cluster::{Cell, ClusterState, LayoutId, count_placeable};
 use crate::conclusion::Conclusion;
+use crate::flow::RequestStamp;
 use crate::key::KeyDetails;
 use crate::reconcile::Reconciler;
 use crate::route::Requester;
@@ -123,6 +126,7 @@ impl ListMessage {
 pub(crate) struct Listings {
     open: BTreeMap<u64, Listing>,
     pub(crate) polls: Polls,
+    pub(crate) admission: PageAdmission,
 }
 
 /// A page for which this node is the entry node.
@@ -130,6 +134,9 @@ struct Listing {
     requester: Requester,
     request: Request,
     cursor: Cursor,
+    stamp: RequestStamp,
+    /// The longest round trip to a node that scans.
+    round_trip: Duration,
     filter: Filter,
     limit: usize,
     /// The most keys of one scan.
@@ -320,19 +327,6 @@ impl Listing {
 }
 
 impl Listings {
-    /// Answers a `ListKeys` request, which is not yet authorized, with exactly one call of `respond`.
-    pub(crate) fn list_keys(
-        &mut self,
-        context: &mut Context,
-        requester: Requester,
-        request: Request,
-    ) {
-        if let Err(error) = self.start_listing(context, requester, &request) {
-            context.record_refusal(&request, &error);
-            context.send_response(requester, Err(error));
-        }
-    }
-
     pub(crate) fn handle_list_message(
         &mut self,
         context: &mut Context,
@@ -402,14 +396,6 @@ impl Listings {
         request: &Request,
     ) -> Result<(), RequestError> {
         let (namespace, cursor, limit) = authorize_listing(context, request)?;
-        // S6
-        if self.open.len() + self.polls.count_pages() >= context.limits.open_listings {
-            let message = format!(
-                "node_id {} has {} open listings",
-                context.id, context.limits.open_listings
-            );
-            return Err(RequestError::new(ErrorCode::Overloaded, message));
-        }
         let cursor = Cursor::decode(&context.cluster, &cursor)?;
         let filter = Filter::new(&context.cluster, namespace, cursor)?;
         let cells = filter.find_source_cells(&context.cluster);
@@ -420,10 +406,13 @@ impl Listings {
         let max_key_count = fair_share + fair_share / 4 + 16;
         // A random ID keeps a late response to an earlier process out of this page.
         let listing_id = context.rng.random();
+        let round_trips = members.iter().filter_map(|id| context.links.get_round_trip(*id));
         let mut listing = Listing {
             requester,
             request: request.clone(),
             cursor,
+            stamp: self.admission.stamp_page(context),
+            round_trip: round_trips.max().unwrap_or_default(),
             filter,
             limit,
             max_key_count,
@@ -574,6 +563,10 @@ impl Listings {
     ) {
         let Some(listing) = self.open.remove(&listing_id) else { return };
         context.cancel_timer(listing.timer);
+        self.admission.record_page(context, listing.stamp, listing.round_trip);
+        if !self.admission.waiting.is_empty() {
+            context.start_timer(Duration::ZERO, Timer::WaitingListings);
+        }
         let requester = listing.requester;
         let Some(frontier) = frontier else {
             let message = format!(
@@ -595,6 +588,7 @@ impl Listings {
 
     pub(crate) fn collect_waits(&self, waits: &mut WaitList) {
         self.polls.collect_waits(waits);
+        waits.add_waiters(WaitReason::Scans, self.admission.waiting.count_requests(), []);
         for listing in self.open.values() {
             let reason = match listing.phase {
                 Phase::Scanning | Phase::GracePeriod => WaitReason::Scans,

@@ -55,6 +55,8 @@ pub enum SignMessage {
     AuditCopy { number: u64, request: Arc<Request> },
     /// Answers [`Self::AuditCopy`] once the request is durable, or if it will not be.
     AuditCopyAck { number: u64, item_hash: [u8; 32], is_stored: bool },
+    /// S9: the sender has erased the recipient's nonces below `next_id`. From format 8.
+    NoncesErased { curve: Curve, next_id: u64 },
 }
 
 impl SignMessage {

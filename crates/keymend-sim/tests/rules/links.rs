@@ -316,22 +316,6 @@ fn change_reaches_another_cell_whose_gossip_peers_are_down() {
     assert!(cluster.run_until(10 * SECOND, has_spread));
 }
 
-/// A limit in the threat model: stolen session keys open the recorded dealings of a later refresh.
-#[test]
-fn refresh_uses_the_existing_tls_sessions() {
-    let mut cluster = Cluster::start(ClusterOptions::default());
-    let key = cluster.create_key(Scheme::Ed25519);
-    cluster.run_for(5 * SECOND);
-    let sessions = record_messages(&mut cluster, |_, _, message| match message {
-        Message::Link(LinkMessage::Heartbeat(heartbeat)) => {
-            heartbeat.introduction.as_ref().map(drop)
-        }
-        _ => None,
-    });
-    cluster.refresh_key(NodeId(1), key.record.key_id).unwrap();
-    assert!(sessions.take().is_empty());
-}
-
 /// D3: its peers close the links that they have dialed, if those of the replacement are preferred.
 #[test]
 fn replacement_with_a_host_name_becomes_ready_although_it_learns_of_its_approval_last() {

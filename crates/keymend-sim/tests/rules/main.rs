@@ -1,6 +1,7 @@
 //! Directed tests of the rules for trust, placement, versions and recovery.
 #![allow(clippy::unwrap_used, reason = "shared test functions fail like tests")]
 
+mod admission;
 mod audit_log;
 mod backups;
 mod catalog;
@@ -40,6 +41,7 @@ mod peer_access;
 mod proposals;
 mod ranges;
 mod recovery;
+mod refresh_secrets;
 mod regressions;
 mod repair;
 mod repair_schedule;

@@ -3,9 +3,9 @@
 #![allow(clippy::unwrap_used, reason = "test helpers fail by panicking")]
 
 mod batches;
+mod creation;
 mod gray_failures;
 mod hot_key;
-mod known_issues;
 mod many_clients;
 mod restart;
 mod server;

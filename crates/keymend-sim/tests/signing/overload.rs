@@ -261,10 +261,8 @@ fn stalled_sessions_and_the_requests_behind_them_end() {
         [sender, recipient].contains(&coordinator) || matches!(message, SignMessage::Vole(_))
     });
     for (index, handle) in fixture.start_requests(48).into_iter().enumerate() {
-        // The first window has 9 slots.
-        let expected = if index < 9 { ErrorCode::Unavailable } else { ErrorCode::Overloaded };
         let (result, latency) = fixture.wait_for_result(handle);
-        assert_eq!(result.unwrap_err().code, expected, "request {index}");
+        assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable, "request {index}");
         assert!(latency <= Duration::from_millis(2010), "{latency:?}");
     }
     fixture.assert_no_open_session();

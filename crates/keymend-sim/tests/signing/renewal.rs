@@ -141,3 +141,21 @@ fn copy_of_a_process_repeats_pooled_nonces() {
     });
     assert!(first.iter().any(|commitment| second.contains(commitment)));
 }
+
+#[test]
+fn refreshes_replace_each_setup_within_three_minutes_and_not_twice_within_two() {
+    let mut fixture = Fixture::new(Scheme::EcdsaSecp256k1);
+    let (coordinator, key_id) = (fixture.coordinator, fixture.get_record().key_id);
+    fixture.cluster.run_for(HOUR / 20);
+    fixture.take_messages();
+    for _ in 0..20 {
+        fixture.cluster.refresh_key(coordinator, key_id).unwrap();
+        fixture.cluster.run_for(Duration::from_secs(5));
+    }
+    let mut count_renewals = |duration| {
+        fixture.cluster.run_for(duration);
+        fixture.take_messages().iter().filter(|(.., message)| is_confirmation(message)).count()
+    };
+    let counts = [Duration::ZERO, HOUR / 20, HOUR / 6].map(&mut count_renewals);
+    assert_eq!(counts, [10, 10, 0]);
+}

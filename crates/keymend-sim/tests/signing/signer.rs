@@ -182,18 +182,29 @@ fn binds_nonce_to_version() {
 /// S9: with a stolen nonce, a signature share reveals the refreshed share.
 #[test]
 fn nonce_does_not_sign_for_a_refreshed_key_an_hour_later() {
+    assert_nonce_is_refused_after_refresh(60);
+}
+
+/// S9
+#[test]
+fn nonce_does_not_sign_for_a_refreshed_key_a_minute_later() {
+    assert_nonce_is_refused_after_refresh(1);
+}
+
+fn assert_nonce_is_refused_after_refresh(minute_count: u32) {
     let mut fixture = Fixture::new(Scheme::Ed25519);
     let (signer, mut message) = withhold_start(&mut fixture);
-    for _ in 0..60 {
+    for _ in 0..minute_count {
         fixture.cluster.run_for(Duration::from_secs(60));
         fixture.take_messages();
     }
     fixture.sign_payload();
+    fixture.key = fixture.cluster.refresh_key(signer, fixture.get_record().key_id).unwrap();
+    fixture.cluster.wait_until_settled(&fixture.key);
+    fixture.sign_payload();
     for (_, _, message) in fixture.take_messages() {
         assert!(!matches!(message, SignMessage::Refusal { reason: Refusal::UnknownNonce, .. }));
     }
-    fixture.key = fixture.cluster.refresh_key(signer, fixture.get_record().key_id).unwrap();
-    fixture.cluster.wait_until_settled(&fixture.key);
     let proposal = &mut get_frost_start(&mut message).proposal;
     proposal.version = fixture.key.record.compute_version_id().digest;
     proposal.request = Arc::new(fixture.create_request());

@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use clap::{ArgGroup, Args};
 use futures_util::{Stream, StreamExt, stream};
 use keymend_api::{
@@ -21,7 +21,7 @@ use tokio::task::JoinError;
 use super::cosigner::read_prepared_batch;
 use super::key::reference::{KeyReference, look_up_key_ids};
 use super::payload::{DerivationArguments, PayloadArguments, parse_tweak_name, select_payload};
-use super::transaction::TransactionArguments;
+use super::transaction::{AccountReference, TransactionArguments};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::parsers::parse_request_id;
@@ -43,9 +43,9 @@ type ChunkResults = Vec<keymend_client::Result<SignatureOutput>>;
 #[derive(Debug, Args)]
 #[command(group = ArgGroup::new("input").args(["message", "message_file", "digest"]).args(TransactionArguments::FILE_OPTIONS))]
 pub struct Arguments {
-    /// The key ID, or NAMESPACE/NAME
+    /// KEY_ID, KEY_ID/m/0/1 or NAMESPACE/NAME
     #[arg(required_unless_present_any = ["batch", "prepared"], requires = "input")]
-    key_id: Option<KeyReference>,
+    key_id: Option<AccountReference>,
     #[command(flatten)]
     payload: PayloadArguments,
     #[command(flatten)]
@@ -79,8 +79,7 @@ impl Arguments {
             (&self.key_id, self.transaction.read_transaction()?)
         {
             let (derivation_path, _) = self.derivation.parse_derivation()?;
-            let account =
-                Account { key_id: reference.resolve_key_id(context).await?, derivation_path };
+            let account = resolve_signer(context, reference, derivation_path).await?;
             return self.transaction.sign_transaction(context, account, &transaction).await;
         }
         // The whole file is parsed before anything is signed.
@@ -101,7 +100,8 @@ impl Arguments {
                 let reference = key_id.expect("clap requires key_id, --batch or --prepared");
                 let (derivation_path, tweak) = self.derivation.parse_derivation()?;
                 let payload = self.payload.read_payload()?;
-                let key_id = reference.resolve_key_id(context).await?;
+                let Account { key_id, derivation_path } =
+                    resolve_signer(context, &reference, derivation_path).await?;
                 vec![build_row(
                     self.request_id,
                     SignArguments { key_id, payload, derivation_path, tweak },
@@ -116,6 +116,23 @@ impl Arguments {
         let (request_id, arguments) = rows[0].clone();
         print_signature(context, &rows[0], client.sign_with_id(request_id, arguments).await, false)
     }
+}
+
+/// Returns the account of `reference`, with the `derivation_path` of `--derivation-path` if it has none.
+async fn resolve_signer(
+    context: &Context,
+    reference: &AccountReference,
+    derivation_path: Vec<u32>,
+) -> Result<Account> {
+    let account = reference.resolve_account(context).await?;
+    if derivation_path.is_empty() {
+        return Ok(account);
+    }
+    ensure!(
+        account.derivation_path.is_empty(),
+        "KEY_ID ends with a derivation path, so --derivation-path is ambiguous"
+    );
+    Ok(Account { derivation_path, ..account })
 }
 
 #[derive(Serialize)]

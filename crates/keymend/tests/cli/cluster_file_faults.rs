@@ -1,6 +1,7 @@
 //! Interrupted and failed writes of the cluster file.
 
 use std::fs;
+use std::time::Duration;
 
 use keymend_api::ClusterFile;
 use keymend_client::Client;
@@ -78,4 +79,17 @@ async fn client_repeats_a_failed_write_of_its_file() {
     fs::remove_dir(&path).unwrap();
     fs::rename(&moved_path, &path).unwrap();
     wait_until("the file has the change", || is_file_current(&workspace));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flush_of_a_locked_file_ends_within_the_timeout() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let client = create_outdated_client(&workspace);
+    let file = fs::File::open(workspace.get_path("other.json")).unwrap();
+    file.lock().unwrap();
+    client.sync_cluster_state().await.unwrap();
+    let client = client.with_timeout(Duration::from_millis(200));
+    // A writer waits 10 s for the lock.
+    tokio::time::timeout(Duration::from_secs(6), client.flush_cluster_file()).await.unwrap();
 }

@@ -146,7 +146,11 @@ fn init_never_replaces_the_sealing_key_of_a_directory_with_data() {
     let settings = "node_id = 1\ncluster_file = 'cluster.json'\ndata_directory = 'data'\n\
         peer_listen = '127.0.0.1:0'\napi_listen = '127.0.0.1:0'\nsealing_key = { file = 'sealing.key' }";
     workspace.write_file("node.toml", settings);
+    let directory = workspace.get_path("data");
+    fs::create_dir(&directory).unwrap();
+    fs::set_permissions(&directory, fs::Permissions::from_mode(0o755)).unwrap();
     let public_key = workspace.run_command("node init --config node.toml");
+    assert_eq!(fs::metadata(directory).unwrap().permissions().mode() & 0o777, 0o700);
     assert_eq!(workspace.run_command("node init --config node.toml"), public_key);
 
     fs::set_permissions(workspace.get_path("sealing.key"), fs::Permissions::from_mode(0o644))

@@ -54,6 +54,11 @@ async fn signs_and_verifies_in_every_scheme() {
             batch += &format!("{key_id};;{hash};m/1\r\n");
             verifications.push(format!("verify {key_id} --digest {hash} --derivation-path m/1"));
             workspace.run_with_code(1, &format!("{verify} {key_id}"));
+            let sign_child = format!("sign {key_id}/m/0/7 --digest {hash}");
+            let verify_child = format!("verify {key_id} --digest {hash} --derivation-path m/0/7");
+            let child_signature = workspace.run_command(&sign_child);
+            workspace.run_command(&format!("{verify_child} --signature {child_signature}"));
+            workspace.expect_error(2, &format!("{sign_child} --derivation-path 1"), "ambiguous");
             workspace.expect_error(
                 2,
                 &format!("sign {key_id} {payload} --derivation-path m/44'"),

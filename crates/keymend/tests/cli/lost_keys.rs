@@ -116,6 +116,7 @@ async fn bulk_commands_finish_beside_a_key_that_only_the_catalog_knows() {
     workspace.run_command(&format!("{CREATE} --count 4"));
     workspace.run_command("backup export --archive archive");
     let (key_id, _) = lose_new_key(&workspace, &cluster, 5, || workspace.run_command(CREATE)).await;
+    workspace.expect_error(4, "key list --limit 4", &format!("unresolved: {key_id}"));
     let run_json = |expected_code, command: &str| -> Value {
         let (output, _) = workspace.run_with_code(expected_code, &format!("{command} --json"));
         serde_json::Deserializer::from_str(&output).into_iter().next().unwrap().unwrap()

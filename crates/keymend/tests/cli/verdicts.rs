@@ -87,6 +87,7 @@ async fn listing_and_guards_name_a_key_whose_survivor_is_down() {
     let (listing, error) = workspace.run_with_code(4, "key list --status undetermined");
     assert!(listing.starts_with(&key_id) && listing.ends_with(" undetermined"), "{listing}");
     assert!(error.contains("1 keys are undetermined"), "{error}");
+    assert!(error.contains(&format!("undetermined: {key_id}")), "{error}");
     workspace.run_with_code(3, &format!("key show {key_id} --timeout 3s"));
     let (report, _) = workspace.run_with_code(1, "cluster can-stop 5 --json");
     assert!(report.contains(&key_id), "{report}");

@@ -13,6 +13,7 @@ use super::{Planner, Protocol};
 use crate::api::{ErrorCode, Request, RequestError};
 use crate::event::Event;
 use crate::key::KeyRecord;
+use crate::peer_health::MAX_JITTER;
 use crate::route::Requester;
 use crate::sign::input::{SigningResult, SigningTimer};
 use crate::sign::signer::{estimate_job_cost, verify_request};
@@ -54,7 +55,7 @@ impl Planner {
             } else if let Some((queued, cause, wait)) =
                 controller.push_request(&context.limits, now, queue_id, queued)
             {
-                drop_request(context, queued, cause, wait);
+                context.drop_request(queued.requester, &queued.request, cause, wait);
             } else if !std::mem::replace(&mut self.has_queue_timer, true) {
                 context.start_timer(EXPIRY_INTERVAL, SigningTimer::Queue);
             }
@@ -90,15 +91,16 @@ impl Planner {
     /// Refuses the calls that have waited too long, or have no time left for a session.
     pub(super) fn expire_requests(&mut self, context: &mut Context) {
         let max_silence = context.limits.latency_target;
+        let is_idle = self.job_delay.get_delay(context.get_now()) < MAX_JITTER;
         for controller in &mut self.controllers {
-            for (queued, cause) in controller
-                .remove_expired_requests(context.get_now(), |holders, load_time| {
-                    has_quorum(context, holders, max_silence + load_time)
-                })
-            {
+            for (queued, cause) in controller.remove_expired_requests(
+                context.get_now(),
+                |holders, load_time| has_quorum(context, holders, max_silence + load_time),
+                |holders| is_idle && holders.iter().all(|holder| !is_busy(context, *holder)),
+            ) {
                 let Some(cause) = cause else {
                     let message = format!(
-                        "node_id {} found no 3 holders that answer among {:?}",
+                        "node_id {} found no 3 holders that answer and sign among {:?}",
                         context.id,
                         queued.group_id.holders.map(|holder| holder.0)
                     );
@@ -108,7 +110,7 @@ impl Planner {
                     context.send_response(queued.requester, Err(error));
                     continue;
                 };
-                drop_request(context, queued, cause, Duration::ZERO);
+                context.drop_request(queued.requester, &queued.request, cause, Duration::ZERO);
             }
         }
         self.has_queue_timer = self.count_queued_slots() > 0;
@@ -130,13 +132,23 @@ impl Planner {
     ) {
         let (now, call) = (context.get_now(), queued.requester.call);
         if now >= call.get_deadline() {
-            return drop_request(context, queued, DropCause::Deadline, Duration::ZERO);
+            return context.drop_request(
+                queued.requester,
+                &queued.request,
+                DropCause::Deadline,
+                Duration::ZERO,
+            );
         }
         // A caller without a deadline would rather wait.
         if let Some(wait) =
             call.hint.remaining_ms.and_then(|_| find_needed_saturation(context, &record))
         {
-            return drop_request(context, queued, DropCause::SignerOverload, wait);
+            return context.drop_request(
+                queued.requester,
+                &queued.request,
+                DropCause::SignerOverload,
+                wait,
+            );
         }
         let check = match context
             .authorize_request(&queued.request, Some(record.descriptor.namespace))
@@ -180,23 +192,12 @@ impl Planner {
     }
 }
 
-/// Refuses a request. `wait` is the predicted time until it could start, or zero.
-fn drop_request(
-    context: &mut Context,
-    QueuedRequest { requester, request, .. }: QueuedRequest,
-    cause: DropCause,
-    wait: Duration,
-) {
-    let message = format!("node_id {} is overloaded: {cause}", context.id);
-    context.add_count(Counter::DroppedRequests(cause), 1);
-    if cause != DropCause::Speculative {
-        context.log_request(&request, &requester.call, || message.clone());
-    }
-    let error = RequestError::new(ErrorCode::Overloaded, message);
-    context.send_response(
-        requester,
-        Err(if wait.is_zero() { error } else { error.with_retry_after(wait) }),
-    );
+/// Returns whether `holder` answers probes, but later than its round trip explains.
+fn is_busy(context: &Context, holder: NodeId) -> bool {
+    let health = context.peer_health.get(&holder).filter(|_| context.has_link(holder));
+    health.is_some_and(|health| {
+        health.get_usual_response_time() > health.get_round_trip() + MAX_JITTER
+    })
 }
 
 fn find_signable_record(context: &Context, request: &Request) -> Option<Arc<KeyRecord>> {

@@ -15,10 +15,11 @@ use std::time::Duration;
 use keymend_crypto::identity::PublicKey;
 
 use super::Protocol;
-use super::queue::{FairQueue, QueueUsage, QueuedRequest, count_slots};
+use super::queue::{QueueUsage, QueuedRequest, count_slots};
 use super::share::ClientShares;
 use super::window::Window;
 use crate::cluster::Holders;
+use crate::fair_queue::FairQueue;
 use crate::invariant::{InvariantResult, require_at_most, require_equal};
 use crate::key::KeyRecord;
 use crate::sign::Method;
@@ -84,19 +85,21 @@ pub(super) struct Slot {
 }
 
 struct AdmissionQueue {
-    queue: FairQueue,
+    queue: FairQueue<QueuedRequest>,
     window: Window,
     /// Whether the queue is in [`AdmissionController::schedule`].
     is_scheduled: bool,
     used_at: Instant,
     /// When a queued request last found fewer than 3 holders that answer.
     lacked_quorum_at: Option<Instant>,
+    /// When a session of the group last produced a signature.
+    succeeded_at: Instant,
 }
 
 impl AdmissionQueue {
     fn new(window: Window) -> Self {
-        let (queue, used_at) = Default::default();
-        Self { queue, window, is_scheduled: false, used_at, lacked_quorum_at: None }
+        let (queue, used_at, succeeded_at) = Default::default();
+        Self { queue, window, is_scheduled: false, used_at, lacked_quorum_at: None, succeeded_at }
     }
 
     fn is_open(&self) -> bool {
@@ -222,15 +225,19 @@ impl AdmissionController {
 
     /// Removes the calls that have waited too long, or have no time left for a session. Returns each
     /// with its cause, or `None` if `has_quorum` does not hold for its group, given a silence that load explains.
+    /// It is also `None` if the group has signed nothing during the wait, although its holders `are_idle`.
     pub(super) fn remove_expired_requests(
         &mut self,
         now: Instant,
         has_quorum: impl Fn(&Holders, Duration) -> bool,
+        are_idle: impl Fn(&Holders) -> bool,
     ) -> Vec<(QueuedRequest, Option<DropCause>)> {
         let (mut expired, mut overloaded_groups) = (Vec::new(), BTreeSet::new());
         let group_ids = std::mem::take(&mut self.backlogged_groups).into_iter().map(QueueId::Group);
         for queue_id in group_ids.chain([QueueId::Node, QueueId::Bulk]) {
-            let AdmissionQueue { queue, window, lacked_quorum_at, .. } = self.get_queue(queue_id);
+            let latency_target = self.latency_target;
+            let AdmissionQueue { queue, window, lacked_quorum_at, succeeded_at, .. } =
+                self.get_queue(queue_id);
             // Saturated signers are silent for as long as their sessions take.
             let session_time = 2 * window.get_session_time();
             let has_quorum =
@@ -256,7 +263,10 @@ impl AdmissionController {
                 if queue_id.get_holders().is_none() && !queued.is_batch() {
                     overloaded_groups.insert(queued.group_id.holders);
                 }
-                expired.push((queued, has_quorum.then_some(cause)));
+                let stall = now - queued.requester.call.received_at.max(*succeeded_at);
+                let is_stalled = stall >= latency_target + session_time
+                    && queue_id.get_holders().is_some_and(|holders| are_idle(&holders));
+                expired.push((queued, (has_quorum && !is_stalled).then_some(cause)));
             }
             if !queue.is_empty() {
                 self.backlogged_groups.extend(queue_id.get_holders());
@@ -369,6 +379,7 @@ impl AdmissionController {
         };
         self.record_session_delay(slot, queueing);
         self.get_window(slot).record_success(delay);
+        self.get_queue(QueueId::Group(slot.group_id.holders)).succeeded_at = now;
         if slot.is_bulk {
             let delay = delay + hidden_delay * self.shares.has_single_requests(now).into();
             let delays = self.bulk_delays.get_or_insert([delay; _]);

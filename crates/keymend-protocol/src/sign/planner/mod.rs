@@ -18,7 +18,6 @@ mod queue;
 mod result;
 mod selection;
 mod share;
-mod turns;
 mod window;
 
 use std::collections::BTreeMap;
@@ -38,7 +37,7 @@ use super::suspension::Suspensions;
 use super::{Method, SignMessage};
 use crate::api::NodeState;
 use crate::decision::HedgeBudget;
-use crate::key::KeyEntry;
+use crate::key::{KeyEntry, KeyRecord};
 use crate::link::HEARTBEAT_INTERVAL;
 use crate::peer_health::MAX_JITTER;
 use crate::{BootId, Context, Instant, Limits, NodeId};
@@ -336,6 +335,15 @@ impl Planner {
         entry: &KeyEntry,
     ) {
         self.schemes.retire_refreshed_seeds(context, previous, entry);
+    }
+
+    /// S9: renews the nonces or setups that could disclose the shares of a refresh of `record`.
+    pub(crate) fn renew_secrets(&mut self, context: &mut Context, record: &KeyRecord) {
+        match record.descriptor.scheme {
+            Scheme::EcdsaSecp256k1 => (record.holders.into_iter())
+                .for_each(|holder| self.schemes.shorten_setup_lifetime(context, holder)),
+            scheme => self.schemes.erase_old_nonces(context, scheme.get_curve()),
+        }
     }
 
     /// See [`Schemes::observe_output`].

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use keymend_crypto::identity::PublicKey;
 
-use super::queue::{QueueUsage, change_count};
+use super::queue::QueueUsage;
 use crate::Instant;
+use crate::fair_queue::change_count;
 
 /// A client is within its share with fewer open slots than this, besides those in transit.
 const MIN_SHARE_SLOT_COUNT: usize = 32;

@@ -84,6 +84,10 @@ impl Schemes {
             SignMessage::Nonces { curve, first_id, commitments } => {
                 self.accept_commitments(context, sender, curve, first_id, commitments);
             }
+            SignMessage::NoncesErased { curve, next_id } => {
+                self.get_or_insert_commitment_pool(sender, curve).remove_commitments(next_id);
+                self.replenish_commitments(context, sender, curve);
+            }
             SignMessage::FiveHolder(message) => {
                 self.handle_five_holder_message(context, sender, message)
             }

@@ -8,12 +8,15 @@ use keymend_crypto::frost::{Nonce, NonceCommitment, generate_nonces};
 use super::pool::CommitmentPool;
 use super::{SchemeResult, Schemes};
 use crate::entropy::Purpose;
+use crate::limits::MAX_SECRET_AGE;
 use crate::sign::SignMessage;
 use crate::{Context, NodeId};
 
 const NONCE_COST: Duration = Duration::from_micros(20);
 /// Keeps a job below 1 ms, and lets several threads share a large request.
 const NONCES_PER_JOB: usize = 32;
+/// The first peer format with [`SignMessage::NoncesErased`]. An earlier one learns it from a refusal.
+const MIN_ERASURE_FORMAT: u8 = 8;
 
 /// New nonces for `coordinator`, whose process state had `serial` when it requested them.
 pub(crate) struct NonceBatch {
@@ -76,8 +79,22 @@ impl Schemes {
         let NonceBatch { coordinator, curve, serial, nonces, commitments } = batch;
         let process = &mut self.get_or_insert_peer(coordinator).process;
         if process.serial == serial {
-            let first_id = process.nonces[curve as usize].insert_nonces(nonces);
+            let first_id = process.nonces[curve as usize].insert_nonces(context.get_now(), nonces);
             context.send_message(coordinator, SignMessage::Nonces { curve, first_id, commitments });
+        }
+    }
+
+    /// S9: erases the old nonces before a refresh. With a stolen one, a signature share discloses the
+    /// new share. A pool that is in use has none.
+    pub(crate) fn erase_old_nonces(&mut self, context: &mut Context, curve: Curve) {
+        for (coordinator, peer) in &mut self.peers {
+            let pool = &mut peer.process.nonces[curve as usize];
+            if let Some(next_id) = pool.evict_old_nonces(context.get_now(), MAX_SECRET_AGE)
+                && (*coordinator == context.id
+                    || context.links.get_format(*coordinator) >= Some(MIN_ERASURE_FORMAT))
+            {
+                context.send_message(*coordinator, SignMessage::NoncesErased { curve, next_id });
+            }
         }
     }
 

@@ -40,7 +40,8 @@ impl Checkpoint {
 /// The signer's end: secret nonces, in memory only.
 #[derive(Default)]
 pub(super) struct NoncePool {
-    nonces: BTreeMap<u64, Nonce>,
+    /// Each with the time at which it was issued.
+    nonces: BTreeMap<u64, (Instant, Nonce)>,
     next_id: u64,
     /// Nonces with a lower ID may have been evicted.
     eviction_limit: u64,
@@ -67,11 +68,11 @@ impl NoncePool {
     }
 
     /// Adds reserved nonces, evicts the oldest beyond the limit, and returns the first new ID.
-    pub(super) fn insert_nonces(&mut self, nonces: Vec<Nonce>) -> u64 {
+    pub(super) fn insert_nonces(&mut self, now: Instant, nonces: Vec<Nonce>) -> u64 {
         let first_id = self.next_id;
         self.next_id += nonces.len() as u64;
         self.pending_count -= nonces.len();
-        self.nonces.extend((first_id..).zip(nonces));
+        self.nonces.extend((first_id..).zip(nonces.into_iter().map(|nonce| (now, nonce))));
         while self.nonces.len() > MAX_NONCE_COUNT
             && let Some((id, _)) = self.nonces.pop_first()
         {
@@ -86,6 +87,18 @@ impl NoncePool {
             self.nonces.retain(|id, _| *id >= limit);
             self.eviction_limit = self.eviction_limit.max(limit);
         }
+    }
+
+    /// S9: erases the nonces that are older than `max_age`. If there were any, returns the lowest valid ID.
+    pub(super) fn evict_old_nonces(&mut self, now: Instant, max_age: Duration) -> Option<u64> {
+        let mut next_id = None;
+        while let Some(oldest) = self.nonces.first_entry()
+            && now - oldest.get().0 > max_age
+        {
+            self.eviction_limit = oldest.remove_entry().0 + 1;
+            next_id = Some(self.eviction_limit);
+        }
+        next_id
     }
 
     /// Erases every nonce. Their IDs are never issued again.
@@ -103,7 +116,7 @@ impl NoncePool {
     /// S1: removes the nonce before anything is computed from it.
     pub(super) fn take_nonce(&mut self, id: u64) -> Result<Nonce, NonceError> {
         let was_issued = (self.eviction_limit..self.next_id).contains(&id);
-        self.nonces.remove(&id).ok_or(match was_issued {
+        self.nonces.remove(&id).map(|(_, nonce)| nonce).ok_or(match was_issued {
             true => NonceError::Consumed,
             false => NonceError::Unknown,
         })
@@ -144,8 +157,13 @@ impl CommitmentPool {
     pub(super) fn expire_commitments(&mut self, now: Instant) {
         let next_id = self.commitments.last_key_value().map_or(0, |(id, _)| id.saturating_add(1));
         if let Some(limit) = self.checkpoint.advance_period(now, COMMITMENT_PERIOD, next_id) {
-            self.commitments.retain(|id, _| *id >= limit);
+            self.remove_commitments(limit);
         }
+    }
+
+    /// Forgets the commitments below `next_id`.
+    pub(super) fn remove_commitments(&mut self, next_id: u64) {
+        self.commitments.retain(|id, _| *id >= next_id);
     }
 
     /// Forgets the commitments, which the signer no longer honours.
@@ -236,7 +254,7 @@ mod tests {
         for _ in 0..4 {
             let count = pool.reserve_nonces(usize::from(u16::MAX));
             assert_eq!((count, pool.reserve_nonces(1)), (MAX_COMMITMENT_COUNT, 0));
-            pool.insert_nonces(generate_batch(count).0);
+            pool.insert_nonces(Instant(0), generate_batch(count).0);
         }
         assert_eq!(pool.nonces.len(), MAX_NONCE_COUNT);
         let last_id = pool.next_id - 1;

@@ -26,6 +26,10 @@ use crate::{Context, EcdsaMode, Instant, NodeId};
 
 /// How long a setup outlives its replacement, whose pool fills meanwhile.
 const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
+/// S9: refreshes cause no renewal of a setup below this age.
+const MIN_RENEWAL_AGE: Duration = Duration::from_secs(120);
+/// Those renewals are spread over this time.
+const RENEWAL_SPREAD_MS: u64 = 30_000;
 /// Limits the CPU time that a peer can claim by asking for new setups.
 const MIN_EXCHANGE_INTERVAL: Duration = Duration::from_millis(200);
 /// R11: doubles with each copy, up to 4 times this, because the earlier ones can still be queued.
@@ -47,6 +51,8 @@ pub(super) struct Pairing {
     /// When the initiator starts to replace the setup in use, and when both nodes destroy it.
     renews_at: Instant,
     expires_at: Instant,
+    /// Whether the setup in use, and the retired one, have been live during a refresh.
+    spans_refresh: [bool; 2],
     generation: u64,
     /// Whether a request waits for the setup, here or at the peer.
     is_urgent: bool,
@@ -207,10 +213,34 @@ impl Schemes {
             }
             if pairing.retired.as_ref().is_some_and(|(_, expires_at)| now >= *expires_at) {
                 pairing.destroy_retired();
+                // A later theft of the session's keys must not open the messages of that setup.
+                if std::mem::take(&mut pairing.spans_refresh[1]) {
+                    context.shorten_link_lifetime(*peer_id);
+                }
             }
             peer.process.voles.remove_destroyed();
             peer.process.voles.expire_refills(now);
         }
+    }
+
+    /// S9: has the setup with `peer_id` replaced soon, because it serves the shares of two versions.
+    pub(crate) fn shorten_setup_lifetime(&mut self, context: &Context, peer_id: NodeId) {
+        let Some(peer) = self.peers.get_mut(&peer_id) else { return };
+        let pairing = &mut peer.process.pairing;
+        if pairing.find_current().is_none()
+            || std::mem::replace(&mut pairing.spans_refresh[0], true)
+        {
+            return;
+        }
+        // `renews_at` is random.
+        let spread_ms = pairing.renews_at.0 / 1000;
+        let age = context
+            .limits
+            .ecdsa_setup_lifetime
+            .saturating_sub(pairing.expires_at - context.get_now());
+        let delay = MIN_RENEWAL_AGE.saturating_sub(age)
+            + Duration::from_millis(spread_ms % RENEWAL_SPREAD_MS);
+        pairing.renews_at = pairing.renews_at.min(context.get_now() + delay);
     }
 
     pub(crate) fn is_quarantined(&self, context: &Context, peer_id: NodeId) -> bool {
@@ -430,6 +460,7 @@ impl Schemes {
         pairing.is_urgent = false;
         pairing.destroy_retired();
         let retired_until = pairing.expires_at.min(now + RETIREMENT_DURATION);
+        pairing.spans_refresh = [false, pairing.spans_refresh[0]];
         pairing.retired = pairing.replaced.take().map(|setup| (setup, retired_until));
         (pairing.renews_at, pairing.expires_at) = (now + renewal_delay, now + lifetime);
         if let Some(confirmation) = confirmation {

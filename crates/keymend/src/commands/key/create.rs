@@ -46,6 +46,7 @@ impl Arguments {
         }
         let mut count = self.count as usize;
         if self.count_existing {
+            client.wait_for_dealings().await;
             let count_page = |keys: Vec<KeyDetails>| {
                 count = count.saturating_sub(
                     keys.iter().filter(|key| key.record.descriptor.scheme == self.scheme).count(),

@@ -51,7 +51,7 @@ impl Arguments {
         let (initial_cursor, mut undetermined_count) = (scan.get_cursor(), 0);
         let result = self.print_keys(context, &mut scan, &mut undetermined_count).await;
         let unresolved_ids = match result.map_err(anyhow::Error::downcast::<Error>) {
-            Ok(()) => Vec::new(),
+            Ok(()) => scan.list_unresolved_keys(),
             Err(Ok(Error::UnresolvedKeys(key_ids))) => key_ids,
             Err(Ok(error)) => {
                 let cursor =
@@ -82,7 +82,10 @@ impl Arguments {
         let progress =
             (!io::stdout().is_terminal()).then(|| context.output.start_counter("listing keys"));
         while let Some(keys) = scan.fetch_page().await? {
-            *undetermined_count += keys.iter().filter(|key| key.is_undetermined()).count();
+            for key in keys.iter().filter(|key| key.is_undetermined()) {
+                print_diagnostic(format_args!("undetermined: {}", key.record.key_id));
+                *undetermined_count += 1;
+            }
             progress.as_ref().inspect(|progress| progress.inc(keys.len() as u64));
             let mut lines = Vec::new();
             let keys = (keys.iter())

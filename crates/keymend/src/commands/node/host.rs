@@ -1,7 +1,7 @@
 //! The commands that act on a node's own host.
 
-use std::fs;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -47,6 +47,7 @@ pub fn initialize_host(context: &Context, config: &Config, derives_id: bool) -> 
         true => initialize_node_with_derived_id(config)?,
         false => (config.node_id, initialize_node(config)?),
     };
+    restrict_data_directory(context, &config.data_directory)?;
     if derives_id {
         context.output.print_note(format_args!(
             "Set node_id = {node_id} in this node's configuration, and use that ID in the list of nodes."
@@ -56,6 +57,15 @@ pub fn initialize_host(context: &Context, config: &Config, derives_id: bool) -> 
     context
         .output
         .print_result(&json!({ "node_id": node_id, "public_key": public_key }), &public_key)
+}
+
+/// Closes an initialized data directory that existed before to other users, as `node preflight` requires.
+fn restrict_data_directory(context: &Context, path: &Path) -> Result<()> {
+    let Err(error) = check_private(path) else { return Ok(()) };
+    fs::set_permissions(path, Permissions::from_mode(0o700))
+        .with_context(|| format!("data_directory: {error}, and it cannot be changed"))?;
+    context.output.print_note(format_args!("Changed the mode of {path:?} to 700."));
+    Ok(())
 }
 
 fn get_device(path: &Path) -> Option<u64> {

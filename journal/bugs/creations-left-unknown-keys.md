@@ -1,0 +1,46 @@
+# Creations failed or ran late, and left keys that no caller knew
+
+Model testers found four cases without a failed node. [A burst](bursts-starved-listings-and-creations.md) was a fifth.
+
+## A layout change during a creation
+
+**Symptom.** With 3 drains beside 48 threads, 16 calls timed out with "the key has not moved", and left 16 keys.
+
+**Cause.** The SDK required the holders of the newest layout, which it had learned after the key had settled. Each retry got the same certificate until the key's move.
+
+**Fix.** It accepts the holders of any *active* layout that is no older than the newest one that it knew when the call began. A bulk batch keeps that layout across its retries.
+
+**Argument.** The check keeps the disks of a drained or retired holder set from certifying a key of their own (V2). The layout that was the newest at the start was accepted until the client learned of another,
+and a forger with all 5 of its signing keys could always answer before that. Later layouts were accepted in their turn. So no set of 5 keys gains a power that it lacked in that call.
+A retired layout and a fenced incarnation are refused as soon as the client knows of them, as before. A token that is repeated in a later call still waits for its move.
+
+**Test.** `accepts_a_key_whose_layout_was_the_newest_when_the_call_began`.
+
+## A rising round trip
+
+**Cause.** Until 2 probes had been slow, every holder looked dead, and the SDK drew new request IDs.
+
+**Fix.** A silent node has failed only if connecting to it has, or if another node has answered a request that was sent 200 ms after the open probe. While no node answers, another request ID could not succeed either.
+
+**Test.** `creations_leave_no_surplus_key_when_the_round_trip_rises`.
+
+## `key create --count-existing` directly after an interruption
+
+**Symptom.** 3,024 keys instead of 2,000. **Cause.** The listing lacked the keys that the nodes were still creating for the interrupted process.
+
+**Fix.** Nodes drop the queued creations of a caller that has disconnected. The command waits until two rounds of statuses show no dealing, and at most for its timeout, because other clients' dealings look the same.
+
+**Cost.** 0.4 s on an idle cluster, and the timeout beside other creations, refreshes or moves.
+**Limit.** A creation that a silent holder has stalled can settle after that wait.
+
+**Tests.** `resumed_creation_counts_the_keys_that_the_killed_run_had_in_flight`, `queued_creations_of_a_disconnected_caller_create_no_key`.
+
+## `key create --timeout 3s` took 104 s
+
+**Cause.** Each of 4 request IDs was retried for 20 s, whatever the timeout, and each could leave a key.
+
+**Fix.** A batch starts no further call after 3 timeouts without a new key, so it ends within 4. Shortening the 20 s instead was rejected: a stall of a few seconds would then leave surplus keys with exit code 0.
+
+**Cost.** With a timeout below 7 s, the command fails if a holder dies during a batch, where it used to continue after 20 s. `--count-existing` resumes it.
+
+**Test.** `bulk_creation_fails_after_four_timeouts_without_a_key`.
