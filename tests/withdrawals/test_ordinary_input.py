@@ -144,6 +144,13 @@ def test_json_error_has_the_code_of_the_cosigner(custodian):
         assert read_error(1, "--timeout=2s") == (3, "unavailable", False)
 
 
+def test_digest_with_a_cosigner_names_the_alternatives(custodian):
+    arguments = "sign", custodian.ecdsa_key.key_id, "--digest", "00" * 32
+    result = custodian.run_command(*arguments, "--cosigner-url", "http://127.0.0.1:1")
+    assert result.returncode == 2
+    assert "--cosigner-url needs a whole transaction" in result.stderr
+
+
 def call_gateway(gateway, route, body):
     url, token = gateway
     return requests.post(url + route, json=body, auth=("", token)).json()

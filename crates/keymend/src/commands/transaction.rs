@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use anyhow::{Context as _, Result, anyhow};
+use anyhow::{Context as _, Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
 use keymend_protocol::KeyId;
 use keymend_wallet::{
@@ -41,7 +41,7 @@ pub struct TransactionArguments {
     #[arg(long, value_name = "ACCOUNT", requires = "transaction")]
     account: Vec<AccountReference>,
     /// A co-signer that must approve the transaction; repeat for each co-signer
-    #[arg(long, value_name = "URL", requires = "transaction")]
+    #[arg(long, value_name = "URL", conflicts_with = "prepared")]
     cosigner_url: Vec<Endpoint>,
 }
 
@@ -60,6 +60,12 @@ impl TransactionArguments {
             (TransactionFormat::SolanaTransaction, &self.solana_transaction),
         ];
         let Some((format, Some(path))) = files.into_iter().find(|(_, path)| path.is_some()) else {
+            ensure!(
+                self.cosigner_url.is_empty(),
+                "--cosigner-url needs a whole transaction, from which the co-signer computes the \
+                 digest: pass --ethereum-transaction, --typed-data, --personal-message, --psbt or \
+                 --solana-transaction. For a digest or a message, use --prepare and `keymend cosigner approve`"
+            );
             return Ok(None);
         };
         let content = read_input(path, MAX_BODY_BYTES);
