@@ -45,7 +45,8 @@ The gateway sees the same messages. A second nonce pays twice in the first run, 
 | Never resend an unknown outcome | Each timeout would make one of two callers start again, with new approvals |
 | Send although the write has failed | A kill would free the nonce |
 
-**Cost.** A second sync for each payment, which is inside the account's lock, and one query. A contested payment waits for a block. A payment fails while the file cannot be written.
+**Cost.** A second sync for each payment, which is inside the account's lock, and one query. In 3 alternating runs of 60 sequential payments on a busy machine, the median rose from 34.5 to 37.5 ms at 144918aa to 39.3 to 42.2 ms.
+A contested payment waits for a block. A payment fails while the file cannot be written.
 An equal withdrawal after a lost answer gets one `nonce_used`. After a reset of a development chain, each payment waits for its block until the file is deleted. The file has format 3, and format 2 is converted.
 
 **Open.**
@@ -55,5 +56,5 @@ An equal withdrawal after a lost answer gets one `nonce_used`. After a reset of 
 - If the node has dropped an acknowledged payment, a new process cannot resend it, and the next payment contests its nonce. A reorganization can undo the one block that decides.
 
 **Test.** Each test above fails at 144918aa. `test_nonce_model.py` now delivers killed sends late, drops the gateway's unsynced writes, loses responses, gives nonces, fails transactions for good, and makes new calls
-as the reference says. All 4 seeds fail at 144918aa, and 30 further seeds passed with the fix. In 2 runs of 60 s with 6 concurrent callers, 1 s blocks, 20 kills and late sends, each of 693 withdrawals was paid once.
+as the reference says. All 4 seeds fail at 144918aa, and 27 further seeds passed with the fix. In 2 runs of 60 s with 6 concurrent callers, 1 s blocks, 20 kills and late sends, each of 693 withdrawals was paid once.
 The first version of the fix let a lagging lookup free a counted nonce after a restart: `test_lagging_lookup_after_a_restart_frees_no_counted_nonce`. Tests that expected `nonce_blocked` behind an unknown outcome now deliver that transaction late, and check that no acknowledged payment is lost.
