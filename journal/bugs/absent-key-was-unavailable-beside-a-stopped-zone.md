@@ -10,6 +10,6 @@
 From 6 nodes on, that majority has a node beside the 3 holders, and a creation is answered only after such nodes have synced the row. So the denial is wrong only within the limit of K3.
 A replacement and a lost share file still need all other holders, or one with a complete inventory.
 
-**Open.** In a cell of 5, the 3 running holders are the majority. They see the same as 3 that were restored to before the key, so the error stays retryable there.
+**Open.** In a cell of 5, the 3 running holders are the majority. They see the same as 3 that were restored to before the key, so the error stays retryable there (`absent_key_is_not_found_after_a_restart_of_three_of_five_nodes` expects that failure).
 
 **Tests.** `absent_key_is_not_found_after_a_restart_with_a_zone_down` was the expected failure. `three_restored_holders_deny_no_key_beside_two_stopped_ones` covers cells of 5, 6, 9 and 12.

@@ -14,6 +14,6 @@ and at most 2 holders there are unheard. Two corrupt nodes or one zone cannot ca
 
 **Cost.** If 3 nodes in 2 zones were down during a retirement, their cell's pages ask the former cells until one of them restarts.
 
-**Open.** The note is not stored. A second restart, before the former holders have suggested the key, loses it. So does an entry node or a holder of 0.2.0-alpha.4.
+**Open.** The note is not stored. A second restart, before the former holders have suggested the key, loses it (`restored_majorities_omit_no_key_of_a_retired_layout_after_a_second_restart` expects that failure). So does an entry node or a holder of 0.2.0-alpha.4.
 
 **Test.** `restored_majorities_omit_no_key_of_a_retired_layout` replaces the test that asserted the omission.

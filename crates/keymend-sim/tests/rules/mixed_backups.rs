@@ -793,6 +793,27 @@ fn restored_majorities_omit_no_key_of_a_retired_layout() {
     assert_eq!(list_key_ids(&mut cluster), Some(vec![key_id]));
 }
 
+/// S7: the first start has stored the retirement, so the second sees no sign of the restore.
+#[test]
+#[should_panic(expected = "known issue: a second restart hides the restore from a listing")]
+fn restored_majorities_omit_no_key_of_a_retired_layout_after_a_second_restart() {
+    let (mut cluster, key_id) = restore_key_to_retired_layout();
+    drop_messages(&mut cluster, |sender, recipient, message| {
+        (sender.0 <= 6) != (recipient.0 <= 6) && matches!(message, Message::Reconcile(_))
+    });
+    cluster.run_for(5 * SECOND);
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.restart_node(node_id));
+    cluster.run_for(10 * SECOND);
+    let key_ids = list_key_ids(&mut cluster);
+    cluster.clear_frame_hook();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_key_ids(&mut cluster), Some(vec![key_id]));
+    assert!(
+        key_ids.is_none_or(|key_ids| key_ids == [key_id]),
+        "known issue: a second restart hides the restore from a listing"
+    );
+}
+
 /// K6, L2: the only version with 3 shares is unsettled in a retired layout.
 #[test]
 fn key_converges_from_backups_of_an_unsettled_move_in_a_retired_layout() {

@@ -333,9 +333,8 @@ fn starting_holders_in_a_minority_erase_no_destroyed_key() {
 }
 
 /// S7: each of the 3 running holders can compare its inventory with only 2 others.
-#[test]
-fn absent_key_is_not_found_after_a_restart_with_a_zone_down() {
-    let (mut cluster, _, key_id, holders) = start_with_key(12);
+fn read_absent_key_after_restart(node_count: u32) -> ErrorCode {
+    let (mut cluster, _, key_id, holders) = start_with_key(node_count);
     let absent_id = KeyId::new(key_id.get_seed(), [0; 24]);
     let count_holders = |zone: &u32| holders.iter().filter(|holder| holder.0 % 3 == *zone).count();
     let zone = (0..3).max_by_key(count_holders).unwrap();
@@ -345,8 +344,21 @@ fn absent_key_is_not_found_after_a_restart_with_a_zone_down() {
     running.iter().for_each(|node_id| cluster.restart_node(*node_id));
     cluster.run_for(30 * SECOND);
     cluster.get_key(running[0], key_id).unwrap();
-    let code = get_error_code(cluster.get_key(running[0], absent_id)).unwrap();
-    assert_eq!(code, ErrorCode::KeyNotFound);
+    get_error_code(cluster.get_key(running[0], absent_id)).unwrap()
+}
+
+#[test]
+fn absent_key_is_not_found_after_a_restart_with_a_zone_down() {
+    assert_eq!([6, 12].map(read_absent_key_after_restart), [ErrorCode::KeyNotFound; 2]);
+}
+
+/// These 3 nodes see the same as 3 that were restored to before the key.
+#[test]
+#[should_panic(expected = "known issue: an absent key is unavailable")]
+fn absent_key_is_not_found_after_a_restart_of_three_of_five_nodes() {
+    let code = read_absent_key_after_restart(5);
+    assert!(code == ErrorCode::KeyNotFound || code.is_retryable(), "{code:?}");
+    assert_eq!(code, ErrorCode::KeyNotFound, "known issue: an absent key is unavailable");
 }
 
 /// S7, K3: the only nodes with the key's row are no holders, and the holders with its shares are down.
