@@ -21,6 +21,17 @@ So from before the write until the log's sync, one durable file has the event. A
 | **A ring in the data directory** | Chosen |
 
 **Cost.** One more synchronous write for each commit that has such an event, and a directory sync after a second without one. Signatures and repairs have no such event.
+`key create --scheme ed25519 --count 60000` ran on 5 nodes, with ext4 and 3 cores, in this order. Other programs used those cores too, so the times resolve no difference of a few percent.
+The new build also logs `dealt` for each creation.
+
+| Build | Time, s | CPU time of the nodes, s | Load average of 32 cores |
+|---|---|---|---|
+| 144918aa | 74.2 | 195 | 111 |
+| New | 74.9 | 205 | 96 |
+| New | Ended by a timeout after 120, with about 57,700 keys | About 225 | Not recorded |
+| 144918aa | 80.8 | 214 | 235 |
+| New | 85.0 | 225 | 218 |
+| 144918aa | 88.6 | 227 | 225 |
 
 **Limits.** A crash between the two writes leaves the event of a write that the node repeats after its start. If the ring cannot be written, the commit goes ahead, since a full volume must not stop an erasure or a freeze.
 The events of repairs, and the `dealt` of a node that then stores nothing, keep their window of about 400 ms. A helper must contribute with both volumes full or stalled (R10), so it can wait for neither.
