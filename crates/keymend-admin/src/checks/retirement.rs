@@ -14,7 +14,7 @@ pub(crate) fn check_against_nodes(
     let Change::Records { records, .. } = change else { return Ok(()) };
     for record in records {
         if let Some(problem) = find_removal_problem(record, records, state)
-            .or_else(|| find_remaining_shares(record, cluster_status?))
+            .or_else(|| find_remaining_shares(record, state, cluster_status?))
             .or_else(|| find_confirmation_problem(record, cluster_status?))
         {
             return Err(problem);
@@ -67,11 +67,19 @@ fn find_confirmation_problem(record: &Record, cluster_status: &ClusterStatus) ->
 }
 
 /// T8: a readmitted node is in no active layout, but can have the salvaged shares of a retired one.
-fn find_remaining_shares(record: &Record, cluster_status: &ClusterStatus) -> Option<Refusal> {
+fn find_remaining_shares(
+    record: &Record,
+    state: &ClusterState,
+    cluster_status: &ClusterStatus,
+) -> Option<Refusal> {
     let Record::Node(NodeRecord { node_id, removed: true, .. }) = record else { return None };
     let keys = &cluster_status.statuses.get(node_id)?.keys;
     let count = keys.awaiting_move.unwrap_or(keys.held);
-    (count > 0).then_some(Refusal::RemainingShares { node_id: *node_id, key_count: count })
+    // L4: the retirement's own check covers the keys of an active layout.
+    let is_covered = state.is_count_stuck(*node_id, &cluster_status.statuses)
+        && state.get_active_layouts().any(|layout| layout.find_cell(*node_id).is_some());
+    (count > 0 && !is_covered)
+        .then_some(Refusal::RemainingShares { node_id: *node_id, key_count: count })
 }
 
 pub(super) fn find_removal_problem(

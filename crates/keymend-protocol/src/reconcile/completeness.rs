@@ -86,7 +86,7 @@ impl Reconciler {
         match has_all_keys {
             true => (!is_original || self.inventory_marker.is_some())
                 .then_some(InventoryMarker::Complete),
-            false => (has_lost_store && !has_complete_inventory && self.has_lacked_share())
+            false => (has_lost_store && !has_complete_inventory && self.has_lacked_settled_share())
                 .then_some(InventoryMarker::Lost),
         }
     }
@@ -108,13 +108,19 @@ impl Reconciler {
 
     /// R8: returns whether this node may overlook keys only because its store has lacked a share.
     fn has_outdated_store(&self, context: &Context) -> bool {
-        (self.tracker.has_lost_share() || !self.repaired_keys.is_empty())
+        (self.tracker.has_lost_share() || self.has_repaired_settled_share)
             && self.tracker.has_learned_all_keys(is_first_incarnation(context))
             && self.may_have_undiscovered_keys(context)
     }
 
+    /// Returns whether this process has repaired a settled share, or lacks one that it cannot repair.
+    fn has_lacked_settled_share(&self) -> bool {
+        self.has_repaired_settled_share
+            || self.get_task_counts().any(|(state, ..)| state == KeyState::Unrecoverable)
+    }
+
     pub(super) fn knows_all_keys(&self, context: &Context) -> bool {
-        self.tracker.knows_all_keys(is_first_incarnation(context), self.has_lacked_share())
+        self.tracker.knows_all_keys(is_first_incarnation(context), self.has_lacked_settled_share())
     }
 
     /// Like [`Self::may_have_undiscovered_keys`], for one key. Any holder with a complete inventory rules it out.

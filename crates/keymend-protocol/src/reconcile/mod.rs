@@ -156,6 +156,9 @@ pub(crate) struct Reconciler {
     pub(crate) max_repair_rate: Option<u32>,
     /// The keys that were repaired and reported `recovered`, in that order.
     pub(crate) repaired_keys: key_lists::KeyLog,
+    /// R8: whether a repaired version had settled, which shows that this node had once committed it.
+    /// A correct store can lack any other version, because a prepared share times out.
+    has_repaired_settled_share: bool,
     pub(crate) last_repair_at: Option<Instant>,
 }
 

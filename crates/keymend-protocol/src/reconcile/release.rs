@@ -55,7 +55,7 @@ impl Reconciler {
     }
 
     /// Returns whether this process has repaired a share, or lacks one that it cannot repair.
-    pub(super) fn has_lacked_share(&self) -> bool {
+    fn has_lacked_share(&self) -> bool {
         !self.repaired_keys.is_empty()
             || self.get_task_counts().any(|(state, ..)| state == KeyState::Unrecoverable)
     }

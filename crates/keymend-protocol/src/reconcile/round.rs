@@ -210,6 +210,9 @@ impl Reconciler {
             .map(|(version, _)| *version)
             .collect();
         task.has_unreported_repair |= !repaired.is_empty();
+        self.has_repaired_settled_share |= (task.repairs.iter()).any(|(_, result)| {
+            result.as_ref().is_ok_and(|held| held.get_stage() == Stage::Settled)
+        });
         for version in repaired {
             context.record_event(AuditEvent::Repaired {
                 key_id,

@@ -203,8 +203,6 @@ impl Simulation {
             });
             for key_id in prepared.map(|(key_id, _)| *key_id).collect::<Vec<_>>() {
                 self.cluster.corrupt_entry(node_id, key_id);
-                // T8: a node that repairs the creation cannot tell its store from an old backup.
-                self.damaged_nodes.insert(node_id);
             }
             self.start_node(node_id);
         }

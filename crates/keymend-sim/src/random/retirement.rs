@@ -117,10 +117,10 @@ mod tests {
     use crate::random::profile::Profile;
     use crate::{ClusterOptions, TraceLevel, Verdict};
 
-    /// T8: the retirement needs `--accept-key-loss`, because 3 replaced nodes and one that has
-    /// repaired a dropped creation can share an unknown key with the dead node.
+    /// T8: a node that has repaired a dropped creation still knows every key that it shares with the
+    /// dead node, so the retirement needs no `--accept-key-loss`.
     #[test]
-    fn dropped_creation_counts_as_damage_for_a_retirement() {
+    fn dropped_creation_needs_no_acceptance_of_key_loss() {
         let mut rng = rand::SeedableRng::seed_from_u64(0);
         let mut profile = Profile::generate(&mut rng);
         profile.options =
@@ -155,7 +155,7 @@ mod tests {
         simulation.drain_node(dead);
         simulation.run_for(Duration::from_secs(20)).unwrap();
         simulation.retire_layouts();
-        assert_eq!(simulation.cluster.get_cluster_state().get_active_layouts().count(), 2);
+        assert_eq!(simulation.cluster.get_cluster_state().get_active_layouts().count(), 1);
         simulation.check_healed_cluster().unwrap();
     }
 }

@@ -392,3 +392,31 @@ fn old_shares_of_a_key_that_is_lost_during_its_move_block_the_retirement_until_i
         cluster.wait_until("nothing blocks the retirement", can_retire);
     }
 }
+
+/// The drained node keeps its share, but the other holders confirm the move.
+#[test]
+fn drained_node_with_a_stalled_disk_permits_the_retirement() {
+    let (mut cluster, _, key_id, [drained, ..]) = start_with_key(6);
+    cluster.change_layout(&[], &[drained]);
+    cluster.set_disk_step_time(drained, 3600 * SECOND);
+    let has_retired = cluster.run_until(60 * SECOND, can_retire);
+    let new_holders = cluster.get_holders(key_id);
+    assert!(new_holders.iter().all(|holder| list_shares(&cluster, *holder, key_id).len() == 1));
+    assert!(has_retired, "{:?}", list_blockers(&cluster));
+}
+
+#[test]
+fn drained_node_with_a_cut_link_permits_the_retirement_only_after_the_move() {
+    let (mut cluster, _, key_id, [drained, other, ..]) = start_with_key(6);
+    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(0)]);
+    cluster.change_layout(&[], &[drained]);
+    cluster.block_direction(drained, other);
+    cluster.block_direction(other, drained);
+    assert!(!cluster.run_until(30 * SECOND, can_retire));
+    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(50)]);
+    let has_retired = cluster.run_until(60 * SECOND, can_retire);
+    let new_holders = cluster.get_holders(key_id);
+    assert!(new_holders.iter().all(|holder| list_shares(&cluster, *holder, key_id).len() == 1));
+    assert_eq!(list_shares(&cluster, drained, key_id).len(), 1);
+    assert!(has_retired, "{:?}", list_blockers(&cluster));
+}

@@ -7,7 +7,7 @@ use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use super::{
     Cell, ClusterState, LayoutId, Member, Placement, Record, RetirementTarget, count_placeable,
 };
-use crate::api::{NodeState, NodeStatus};
+use crate::api::{NodeState, NodeStatus, PeerStatus};
 use crate::{KeyId, NodeId};
 
 impl ClusterState {
@@ -70,6 +70,28 @@ impl ClusterState {
         &self.records.retirement_targets
     }
 
+    /// V1: returns whether the drained node `node_id` counts keys whether or not they have moved, because
+    /// it can erase no share: its writes fail, or it has no link to a new holder that answers.
+    /// Its count is then no evidence, like that of a stopped node, unless a key is known to be lost.
+    pub fn is_count_stuck(&self, node_id: NodeId, statuses: &BTreeMap<NodeId, NodeStatus>) -> bool {
+        let (Some(status), Some(newest)) = (statuses.get(&node_id), self.get_newest_layout())
+        else {
+            return false;
+        };
+        let is_cut_off = |peer: &PeerStatus| {
+            !peer.is_responsive
+                && newest.find_cell(peer.node_id).is_some()
+                && statuses.contains_key(&peer.node_id)
+        };
+        newest.find_cell(node_id).is_none()
+            && status.keys.awaiting_move.is_some_and(|count| count > 0)
+            && status.state == NodeState::Serving
+            && status.recovery.is_complete
+            && (status.faults.iter().any(|fault| fault.prevents_storing())
+                || status.peers.iter().any(is_cut_off))
+            && statuses.values().all(|other| other.recovery.unrecoverable == 0)
+    }
+
     /// Returns the reasons why keys may remain in the layout `layout_id`.
     ///
     /// A node's count of 0 is evidence only if the node knows the newest layout and all its own keys.
@@ -91,7 +113,8 @@ impl ClusterState {
         lost_nodes: &BTreeSet<NodeId>,
     ) -> Vec<String> {
         let get_remaining_count = |node_id: NodeId| {
-            let status = statuses.get(&node_id)?;
+            let status =
+                statuses.get(&node_id).filter(|_| !self.is_count_stuck(node_id, statuses))?;
             let unsynchronized = &status.recovery.unheard_peers;
             let awaits_only_lost_nodes = !unsynchronized.is_empty()
                 && unsynchronized.iter().all(|peer| lost_nodes.contains(peer));

@@ -163,6 +163,7 @@ impl Reconciler {
         if is_link_behind && !peers.any(|peer| self.has_covered(*peer, &key_ids[0])) {
             return 1;
         }
+        self.has_repaired_settled_share = true;
         let (needs_lookups, key_count) = (unsynchronized.len() > 1, key_ids.len());
         key_ids.retain(|key_id| {
             let has_task = self.has_task(key_id);
