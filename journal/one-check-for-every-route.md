@@ -50,6 +50,19 @@ the answering nodes are the same, and each node:
 
 Consecutive queries are compared, so the condition covers any age. A loss that its node has not detected escapes a new inspection too. A key created after the inspection began is not inspected, as without reuse, but over a longer time.
 
+## The interruption test
+
+`cli/commits/interruptions.rs` kills the real `key destroy` and `client rotate` after each message, follows each with a seeded choice of commands and files, and compares the nodes' state with a model of P10.
+With the program of a082da2f as nodes and commands, all 4 of its tests fail on the model's assertion. That run started the cluster with the old program's `local up`, since it cannot join a cluster of this release.
+
+| Cut | Then | At a082da2f |
+|---|---|---|
+| `key destroy`, after 27 messages | `key enable` | [The enabling destroys the key](bugs/enabling-finished-a-destruction.md) |
+| `key destroy`, after 25 messages | `layout set-rate` | An unrelated command destroys it |
+| `client rotate`, after 24 and 26 messages | `client revoke` | [The revocation activates the new key](bugs/revocation-finished-a-client-rotation.md), with exit code 0 |
+
+It interrupts no fencing and no layout change; `commits/locks.rs` leaves those locked.
+
 ## Options
 
 | Option | Result |

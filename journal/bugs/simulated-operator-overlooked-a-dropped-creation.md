@@ -13,3 +13,14 @@ A real node whose prepared share times out, and which repairs it later, also cou
 
 **Not changed.** A holder does not count itself among the 3 that lack a creation, so 3 such holders beside a dead one say `blocked`, while the holder of the share says `abandoned`.
 That delays nothing, and counting itself would let a blank node call a key abandoned on the word of 2 corrupt holders.
+
+## The fix in the product
+
+The decision above weakened the simulator, and left a retirement that demanded `--accept-key-loss` without a risk.
+
+**Fix.** Only the repair of a settled version, or an unrecoverable key, now marks a store as outdated. The simulator again counts no dropped creation as damage.
+
+**Argument.** A version settles only after all 5 holders have committed it, so its absence proves that the disk has lost something. A correct disk can lack any other version, since a prepared share times out.
+A restored node that lacks only unsettled versions now looks like one that lacks nothing, which no rule could detect before either. The release of an abandoned creation keeps the wider condition.
+
+**Test.** `dropped_creation_needs_no_acceptance_of_key_loss` is the former `dropped_creation_counts_as_damage_for_a_retirement`, which asserted the refusal.

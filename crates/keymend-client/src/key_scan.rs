@@ -114,6 +114,12 @@ impl KeyScan {
         Ok(Some(page.keys))
     }
 
+    /// Gives up the rest of the present cell, for a caller that reports the listing as incomplete.
+    #[doc(hidden)]
+    pub fn skip_cell(&mut self) {
+        while self.ranges.pop_front().is_some_and(|range| range.end != Frontier::End) {}
+    }
+
     /// Returns a position before every key that has yet to be returned, or `None` at the end.
     ///
     /// It stays before the first unresolved key, so a resumed scan can repeat keys.

@@ -128,8 +128,16 @@ impl RefreshSchedule {
         let listing = KeyListing::new(scan);
         let pages = stream::unfold((listing, Instant::now()), async |(mut listing, start_at)| {
             sleep_until(start_at).await;
-            let keys = listing.fetch_resolved_page().await;
-            let keys = keys.map_err(|error| report.lock().listing_error = Some(error)).ok()??;
+            let keys = match listing.fetch_resolved_page().await {
+                Ok(keys) => keys?,
+                Err(error) => {
+                    // The keys of the later cells must not age while one cell is down.
+                    let can_continue = error.is_retryable() && listing.unresolved_ids.is_empty();
+                    report.lock().listing_error.get_or_insert(error);
+                    listing.scan.skip_cell();
+                    can_continue.then(Vec::new)?
+                }
+            };
             let duration = Duration::from_secs_f64(keys.len() as f64 / rate / LISTING_RATE_FACTOR);
             let due_keys = self.select_due_keys(&keys, &mut report.lock());
             let batches = due_keys.chunks(compute_batch_size(rate));

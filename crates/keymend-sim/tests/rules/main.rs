@@ -24,7 +24,6 @@ mod imports;
 mod interrupted_names;
 mod key_loss;
 mod key_statuses;
-mod known_issues;
 mod limits;
 mod links;
 mod listing_liveness;

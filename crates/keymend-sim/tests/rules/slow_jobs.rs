@@ -27,12 +27,8 @@ fn former_holder_erases_its_share_with_slow_jobs() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: very slow jobs keep a moved share")]
-    fn former_holder_erases_its_share_with_jobs_of_5_s() {
-        assert!(erases_moved_share(5 * SECOND), "known issue: very slow jobs keep a moved share");
-    }
+/// The peers repeat their requests for nonces meanwhile, whose jobs have priority.
+#[test]
+fn former_holder_erases_its_share_with_jobs_of_5_s() {
+    assert!(erases_moved_share(5 * SECOND));
 }

@@ -200,27 +200,24 @@ fn restored_holder_without_a_missing_share_completes_no_listing() {
     }
 }
 
-/// L4: the node counts its obsolete shares, although their keys have moved.
+/// L4: the node counts its obsolete shares, although their keys have moved. That blocks the
+/// retirement only while the new holder that it cannot reach is silent for the operators too.
 #[test]
 fn blocker_names_the_remedy_for_a_drained_node_that_cannot_erase() {
-    for (is_stalled, expected_cause) in [(true, "are stalled"), (false, "no link to node 2")] {
-        let (mut cluster, ..) = start_with_key(5);
-        let (drained, added) = (NodeId(5), cluster.add_node());
-        cluster.run_for(5 * SECOND);
-        if is_stalled {
-            cluster.set_disk_step_time(drained, 1000 * SECOND);
-        } else {
-            cluster.block_direction(drained, NodeId(2));
-            cluster.block_direction(NodeId(2), drained);
-        }
-        cluster.change_layout(&[added], &[drained]);
-        cluster.run_for(60 * SECOND);
-        let blockers = crate::retirement::list_blockers(&cluster);
-        let [blocker] = &blockers[..] else { panic!("expected one blocker, got {blockers:?}") };
-        assert!(blocker.contains(expected_cause) && blocker.contains("stop node 5"), "{blocker}");
-        cluster.crash_node(drained);
-        assert!(cluster.run_until(10 * SECOND, crate::retirement::can_retire));
-    }
+    let (mut cluster, ..) = start_with_key(5);
+    let (drained, added) = (NodeId(5), cluster.add_node());
+    cluster.run_for(5 * SECOND);
+    cluster.block_direction(drained, NodeId(2));
+    cluster.block_direction(NodeId(2), drained);
+    cluster.change_layout(&[added], &[drained]);
+    cluster.run_for(60 * SECOND);
+    assert!(crate::retirement::can_retire(&cluster));
+    cluster.crash_node(NodeId(2));
+    let blockers = crate::retirement::list_blockers(&cluster);
+    let [blocker] = &blockers[..] else { panic!("expected one blocker, got {blockers:?}") };
+    assert!(blocker.contains("no link to node 2") && blocker.contains("stop node 5"), "{blocker}");
+    cluster.crash_node(drained);
+    assert!(cluster.run_until(10 * SECOND, crate::retirement::can_retire));
 }
 
 /// X3

@@ -8,6 +8,7 @@ use std::{fs, thread};
 
 use keymend_admin::get_unix_time_ms;
 use keymend_protocol::NodeId;
+use keymend_protocol::cluster::{Cell, Layout, Record};
 use serde_json::{Value, json};
 
 use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
@@ -144,4 +145,35 @@ async fn age_exceeds_the_maximum_during_an_outage_and_a_kill_loses_nothing() {
     for key_id in key_ids.lines() {
         workspace.run_command(&format!("sign {key_id} --digest {}", "5a".repeat(32)));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pass_refreshes_the_cells_after_one_that_cannot_be_listed() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(10).await;
+    let mut members = cluster.get_cluster_state().get_newest_layout().unwrap().get_layout().cells
+        [0]
+    .members
+    .clone();
+    members.sort_by_key(|member| member.node_id);
+    let cells = (0..).zip(members.chunks(5)).map(|(id, members)| Cell::new(id, members.to_vec()));
+    cluster
+        .submit_records(vec![Record::Layout(Layout { number: 2, cells: cells.collect() })])
+        .await
+        .unwrap();
+    let mut retirement = workspace.build_command(&format!("layout retire {APPROVAL}"));
+    wait_until("the first layout is retired", || retirement.output().unwrap().status.success());
+    workspace.run_command("cluster status --wait 5m");
+    let key_ids = workspace.run_command("key create --scheme ed25519 --count 40");
+    let layout = workspace.load_state().get_newest_layout().unwrap().clone();
+    let seeds = key_ids.lines().map(|id| id.parse::<keymend_protocol::KeyId>().unwrap().get_seed());
+    let expected_count = seeds.filter(|seed| layout.select_cell(*seed).cell_id == 1).count();
+    for node_id in 1..=3 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    let mut pass = workspace.build_command("refresh schedule --once --json --max-age 1ms");
+    let output = pass.output().unwrap();
+    let report: Value =
+        String::from_utf8_lossy(&output.stdout).lines().next().unwrap().parse().unwrap();
+    assert!(!output.status.success() && report["refreshed"] == expected_count, "{output:?}");
 }

@@ -62,6 +62,10 @@ pub(super) enum NonceError {
 impl NoncePool {
     /// Returns how many of `count` requested nonces may be generated (S6).
     pub(super) fn reserve_nonces(&mut self, count: usize) -> usize {
+        // R9: an idle coordinator repeats a late request. Those jobs would starve all background jobs.
+        if count == IDLE_COUNT && self.pending_count > 0 {
+            return 0;
+        }
         let count = count.min(MAX_COMMITMENT_COUNT - self.pending_count);
         self.pending_count += count;
         count
