@@ -16,9 +16,12 @@
 which needs pages from 3 nodes: in any order but that of arrival, many listings would get one or two. So one client's requests stay in order, and wait until their deadline is near.
 
 **Result,** one run each on a busy machine: 130 of the 400 listings succeed and 270 get `overloaded`. The other client's 60 creations all succeed, in 0.3 to about 3 s, and no key is unreported.
+Directly after the pause of 1 of 9 nodes, a batch of refreshes with a timeout of 2 s failed 0 of 78 keys with healthy holders, instead of 100 of 105. With 1 s, 85 of 91 still failed, instead of all. By reading, their answers wait 1 s for the paused node to store their catalog rows.
 
 **Cost.** A creation that would have started in the last 3 s of its timeout is now refused.
+On 6 nodes and 4 overloaded cores, 12,000 creations took 16.6 s and 55 s of CPU, against 16.2 s and 55 s in a build that had only the audit log's fixes of the same day. Both lacked LTO.
+Commit 144918aa, with thin LTO, took 13.0 s and 46 s. Runs of 60,000 keys were too noisy to compare: 60 to 96 s for that commit, 73 s with this change alone, and 199 s with all changes, at a load average of 264.
 
 **Limits.** Beside a burst, another client's dealing still shares the holders' queues, whose target is 1.2 s. A request without `remaining_ms`, as from an earlier SDK, waits until its caller disconnects. A forwarded one is not dropped then.
 
-**Tests.** `admission::*`, `batch_of_refreshes_returns_its_results_although_some_items_stall`.
+**Tests.** `admission::*`, `batch_of_dealings_returns_its_finished_items_at_the_deadline`, `open_dealings_of_a_disconnected_caller_are_cancelled`.

@@ -44,3 +44,9 @@ A retired layout and a fenced incarnation are refused as soon as the client know
 **Cost.** With a timeout below 7 s, the command fails if a holder dies during a batch, where it used to continue after 20 s. `--count-existing` resumes it.
 
 **Test.** `bulk_creation_fails_after_four_timeouts_without_a_key`.
+
+## Still open
+
+A holder that pauses for over 400 ms while others answer looks dead, and `create_key` promises to start over within a second. The first creation then finishes when the holder resumes.
+Waiting longer only moves that bound, and withdrawing a dealt creation would need a new protocol step, because any holder may finish it (V3). Neither was built.
+The script of the layout change left 1 such key in 1 of 7 runs, beside three other clusters on its 4 cores; that cause is inferred. `creations_leave_no_surplus_key_when_a_holder_pauses` expects the failure.

@@ -1,6 +1,6 @@
 # Five small faults in what clients report
 
-A model tester left them as leads, three from reading. Each was confirmed by a test before its fix.
+A model tester left them as leads, four from reading. The two tests of `key list` were seen to fail without their fixes.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|

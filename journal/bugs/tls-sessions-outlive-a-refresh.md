@@ -35,6 +35,7 @@ A *corrupt* holder with a peer's stolen setup can learn that peer's new share, a
 but every ECDSA key of those pairs would then wait for new setups while the refreshed ones cannot use five holders. That was not built.
 
 **Cost.** The first refresh after a pause waits for one handshake. During a run, each link has about 100 handshakes per hour instead of 1.6, and each setup about 27. While new peer connections fail, refreshes now fail too.
+With 6 nodes on 4 busy cores, 41 runs of `key refresh --all` over 300 keys in 70 s opened 35 links, and 1 of 14,000 signatures was late, at 304 ms. With 3 nodes of 0.2.0-alpha.4, none of 9,000 was. Each ran once.
 Falling back to the old session was rejected: a thief on the path could force it.
 
 **Tried before.** An earlier attempt held back only sub-shares and seeds, for at most 2 s, and was dropped when 3 tests failed, one of them on a saturated link.

@@ -127,3 +127,50 @@ impl PendingRequests {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use keymend_crypto::identity::SigningKey;
+    use keymend_protocol::api::{Item, Request, sign_batch};
+    use keymend_protocol::{ClusterId, KeyId, RequestId};
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(60);
+
+    /// Registers 2 refreshes with `TIMEOUT`, and answers the first.
+    fn start_batch() -> (PendingRequests, oneshot::Receiver<BatchResults>) {
+        let operation = Operation::RefreshKey(KeyId::MIN);
+        let items = vec![Item { request_id: RequestId([0; 16]), operation }; 2];
+        let authorization =
+            sign_batch(&SigningKey::from_seed(&[1; 32]), ClusterId([0; 16]), 0, &items);
+        let requests = Request::split_batch(authorization, items).into_iter().map(Into::into);
+        let hint =
+            AttemptHint { remaining_ms: Some(TIMEOUT.as_millis() as u32), ..Default::default() };
+        let (mut pending, (reply, receiver)) =
+            (PendingRequests::new(Arc::new(Metrics::new())), oneshot::channel());
+        assert_eq!(pending.register_batch(requests.collect(), hint, None, reply).count(), 2);
+        pending.add_result(RequestHandle(0), Err(RequestError::new(ErrorCode::KeyDisabled, "")));
+        assert!(pending.review_batches(Instant::now()).is_empty());
+        (pending, receiver)
+    }
+
+    /// S6
+    #[test]
+    fn batch_of_dealings_returns_its_finished_items_at_the_deadline() {
+        let (mut pending, mut receiver) = start_batch();
+        assert!(receiver.try_recv().is_err());
+        pending.review_batches(Instant::now() + TIMEOUT);
+        let codes = receiver.try_recv().unwrap().into_iter().map(|result| result.unwrap_err().code);
+        assert_eq!(Vec::from_iter(codes), [ErrorCode::KeyDisabled, ErrorCode::Unavailable]);
+        assert_eq!(pending.get_review_time(), None);
+    }
+
+    /// S6
+    #[test]
+    fn open_dealings_of_a_disconnected_caller_are_cancelled() {
+        let (mut pending, receiver) = start_batch();
+        drop(receiver);
+        assert_eq!(pending.review_batches(Instant::now() + TIMEOUT / 2), [RequestHandle(1)].into());
+    }
+}

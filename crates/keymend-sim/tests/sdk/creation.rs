@@ -29,3 +29,27 @@ fn creations_leave_no_surplus_key_when_the_round_trip_rises() {
         assert_eq!(count_stored_keys(simulation).await, created_count + 6);
     });
 }
+
+/// `create_key` starts over within a second, and cannot tell a pause from a failure.
+#[test]
+#[should_panic(expected = "known issue: a paused holder leaves surplus keys")]
+fn creations_leave_no_surplus_key_when_a_holder_pauses() {
+    Simulation::run_test(start_cluster(0), 0, async |simulation| {
+        let client = simulation.create_client();
+        let created_count = create_keys(&client).await.len();
+        simulation.get_cluster().pause_node(NodeId(1));
+        let start_creation = |client| tokio::spawn(async move { create_key(&client).await });
+        let creations = vec![client; 8].into_iter().map(start_creation).collect::<Vec<_>>();
+        sleep(Duration::from_millis(1200)).await;
+        simulation.get_cluster().resume_node(NodeId(1));
+        for creation in creations {
+            creation.await.unwrap().unwrap();
+        }
+        let key_count = count_stored_keys(simulation).await;
+        assert_eq!(
+            key_count,
+            created_count + 8,
+            "known issue: a paused holder leaves surplus keys"
+        );
+    });
+}

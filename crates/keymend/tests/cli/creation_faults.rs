@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
-use keymend_client::{Client, Error, Scheme};
+use keymend_client::{Client, Error};
 use keymend_protocol::{KeyId, NodeId};
 use keymend_testbed::{ClusterOptions, Listener, LocalCluster};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
@@ -118,23 +117,4 @@ async fn resumed_creation_counts_the_keys_that_the_killed_run_had_in_flight() {
     workspace.run_command(&format!("{arguments} --count-existing"));
     wait_until("no creation is in flight", || (1..=5).all(is_idle));
     assert_eq!(workspace.run_command("key list").lines().count(), 1200);
-}
-
-/// The holders of most keys are healthy, and their results share responses with the stalled ones.
-#[tokio::test(flavor = "multi_thread")]
-async fn batch_of_refreshes_returns_its_results_although_some_items_stall() {
-    let workspace = Workspace::new();
-    let cluster = workspace.start_cluster(9).await;
-    let get_path = |name| workspace.get_path(name);
-    let client = Client::from_files(get_path("cluster.json"), get_path("client.key")).unwrap();
-    let keys = client.create_keys("default".parse().unwrap(), Scheme::Ed25519, 24).await;
-    let keys = Vec::from_iter(keys.into_iter().map(Result::unwrap));
-    let paused = keys[0].record.holders[0];
-    cluster.pause_node(paused).unwrap();
-    let key_ids = Vec::from_iter(keys.iter().map(|key| key.record.key_id));
-    let results = client.with_timeout(Duration::from_secs(2)).refresh_keys(&key_ids).await;
-    cluster.resume_node(paused).unwrap();
-    for (key, result) in keys.iter().zip(results) {
-        assert_eq!(result.is_ok(), !key.record.holders.contains(&paused), "{result:?}");
-    }
 }
