@@ -205,7 +205,7 @@ impl Context {
     ) {
         let is_refused = self.is_key_erased(&key_id);
         // T7: a corrupt holder can show a certificate after a cancellation that this node has missed.
-        let is_erasure = is_refused && self.can_erase_key(&key_id);
+        let is_erasure = self.can_erase_suspended_key(&key_id);
         let staged = self.keys.staged.get(&key_id).map(StagedEntry::get_entry);
         let latest = staged.or_else(|| self.keys.find_durable(&key_id)).filter(|_| !is_erasure);
         let mut entry = latest.map(|entry| KeyEntry::clone(entry)).unwrap_or_default();

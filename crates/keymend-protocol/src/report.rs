@@ -161,9 +161,9 @@ impl NodeView<'_> {
     /// may erase its damaged records.
     pub(crate) fn can_erase_damage(&self, key_id: &KeyId) -> bool {
         if self.context.is_key_destroyed(key_id) {
-            return self.context.can_erase_key(key_id)
-                && (self.context.is_key_erased(key_id)
-                    || self.context.has_counted_waiting_period(key_id));
+            return self.context.can_erase_suspended_key(key_id)
+                || (self.context.can_erase_key(key_id)
+                    && self.context.has_counted_waiting_period(key_id));
         }
         if self.reconciler.has_damaged_key_moved(self.context, key_id) {
             return true;

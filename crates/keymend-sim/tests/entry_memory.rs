@@ -1,20 +1,17 @@
 //! The memory of key entries. The test measures its process, so it has an executable of its own.
 #![cfg(target_os = "linux")]
 
+mod memory;
+
 use keymend_crypto::Scheme;
 use keymend_protocol::key::{KeyEntry, PackedEntry};
 use keymend_sim::Cluster;
 
+use self::memory::read_resident_kib;
+
 const ENTRY_COUNT: usize = 50_000;
 /// The dealings of one window, whose entries are unpacked together. It exceeds a thread's cache.
 const BATCH_SIZE: usize = 256;
-
-fn read_resident_kib() -> usize {
-    let status = std::fs::read_to_string("/proc/self/status").expect("Linux has this file");
-    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"));
-    let value = line.and_then(|line| line.split_whitespace().next()?.parse().ok());
-    value.expect("the file has RssAnon")
-}
 
 /// A node loads its entries on other threads than the one that replaces them in a refresh.
 #[test]

@@ -15,6 +15,8 @@ struct HeldCertificate {
     is_durable: bool,
     /// Whether this process has written it in place of the entry.
     has_erased: bool,
+    /// Whether this process has seen that the waiting period was counted for its version.
+    is_counted: bool,
     /// Whether its destruction wins in the node's cluster state.
     is_in_force: bool,
     /// The durable entry of the key while `is_in_force`, unless that is empty.
@@ -28,6 +30,16 @@ impl ErasedKeys {
     /// Returns the certificate of `key_id`, if it is in force.
     pub(crate) fn find_in_force(&self, key_id: &KeyId) -> Option<&Arc<ErasureCertificate>> {
         self.0.get(key_id).filter(|held| held.is_in_force).map(|held| &held.certificate)
+    }
+
+    /// Like [`Self::find_in_force`], unless [`Self::mark_counted`] has followed the certificate.
+    pub(super) fn find_uncounted(&self, key_id: &KeyId) -> Option<&Arc<ErasureCertificate>> {
+        let held = self.0.get(key_id).filter(|held| held.is_in_force && !held.is_counted);
+        held.map(|held| &held.certificate)
+    }
+
+    pub(super) fn mark_counted(&mut self, key_id: &KeyId) {
+        self.0.get_mut(key_id).into_iter().for_each(|held| held.is_counted = true);
     }
 
     /// Returns the certificate that each write of `key_id` stores.
@@ -82,6 +94,7 @@ impl Context {
                 certificate,
                 is_durable: false,
                 has_erased: false,
+                is_counted: false,
                 is_in_force: false,
                 suspended: None,
             };

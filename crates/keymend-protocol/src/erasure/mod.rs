@@ -65,6 +65,8 @@ struct OpenErasure {
     destruction: Destruction,
     has_voted: bool,
     votes: BTreeMap<NodeId, Endorsement>,
+    /// The holders that have sent a certificate.
+    certified_nodes: BTreeSet<NodeId>,
     next_request_at: Instant,
     request_interval: Duration,
     /// The peers that this node waited for when it last examined the key, if it has an entry to erase.
@@ -105,6 +107,7 @@ impl Erasures {
                 destruction,
                 has_voted: false,
                 votes: BTreeMap::new(),
+                certified_nodes: BTreeSet::new(),
                 next_request_at: context.get_now(),
                 request_interval: MIN_REQUEST_INTERVAL,
                 blockers: None,
@@ -163,8 +166,9 @@ impl Erasures {
             }
             let Some(open) = self.open.get_mut(&key_id) else { continue };
             let is_final = context.can_erase_key(&key_id);
-            let is_counting =
-                !context.is_key_erased(&key_id) && !context.has_counted_waiting_period(&key_id);
+            let is_counting = context.awaits_own_count(&key_id)
+                || (!context.is_key_erased(&key_id)
+                    && !context.has_counted_waiting_period(&key_id));
             if context.is_key_destroyed(&key_id) {
                 let mut blockers = context.list_erasure_blockers(&key_id);
                 peers.extend(&blockers);
@@ -175,7 +179,7 @@ impl Erasures {
                 // D1: a new record would supersede a damaged one, which can be a share.
                 let can_store =
                     !context.keys.erased.is_durable(&key_id) && !reconciler.may_have_damage;
-                if (is_final || can_store) && !context.keys.is_writing(&key_id) {
+                if (context.can_erase_suspended_key(&key_id) || can_store) && !context.keys.is_writing(&key_id) {
                     context.rewrite_key(key_id);
                 }
             } else if is_final && !is_counting && !std::mem::replace(&mut open.has_voted, true) {
@@ -215,8 +219,13 @@ impl Erasures {
             ErasureMessage::Certificates(mut certificates) => {
                 certificates.truncate(MAX_MESSAGE_KEYS);
                 certificates.retain(|certificate| {
-                    self.find_uncertified(context, &certificate.destruction).is_some()
-                        || may_inherit_certificate(context, &certificate.destruction)
+                    let destruction = &certificate.destruction;
+                    let Some(open) = self.find_uncertified(context, destruction) else {
+                        return may_inherit_certificate(context, destruction);
+                    };
+                    let holders = list_holders(context, &destruction.key_id);
+                    open.certified_nodes.extend(holders.get(&sender));
+                    true
                 });
                 verify::verify_certificates(context, sender, certificates);
             }
@@ -278,9 +287,20 @@ impl Erasures {
         for certificate in certificates {
             let destruction @ Destruction { key_id, .. } = certificate.destruction;
             if let Some(open) = self.find_uncertified(context, &destruction) {
-                if signers::is_certificate_trusted(context, reconciler, &certificate, &open.votes) {
+                let is_counted = signers::is_waiting_period_counted(
+                    context,
+                    reconciler,
+                    &certificate,
+                    &open.votes,
+                );
+                if signers::is_certificate_trusted(context, reconciler, &certificate, open)
+                    && (is_counted || signers::can_suspend_uncounted(context, &key_id))
+                {
                     key_ids.push(key_id);
                     context.insert_erasure_certificate(certificate);
+                    if is_counted {
+                        context.keys.erased.mark_counted(&key_id);
+                    }
                 }
             } else if may_inherit_certificate(context, &destruction)
                 && reconciler.is_unrecoverable(&key_id)
@@ -397,6 +417,12 @@ fn may_inherit_certificate(context: &Context, destruction: &Destruction) -> bool
 /// Returns whether the store has more of `key_id` than a certificate.
 fn has_entry(context: &Context, key_id: &KeyId) -> bool {
     context.keys.find_durable(key_id).is_some() || context.keys.released.contains_key(key_id)
+}
+
+/// Returns whether `key_id` is destroyed, and this node has neither an entry nor a part in its erasure.
+/// It then takes no certificate, which is all that the holders answer.
+pub(crate) fn is_foreign_destroyed_key(context: &Context, key_id: &KeyId) -> bool {
+    context.is_key_destroyed(key_id) && !is_unfinished(context, key_id)
 }
 
 /// A holder without an entry takes part too. Otherwise a lost key would get no certificate.

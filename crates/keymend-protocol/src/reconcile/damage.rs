@@ -18,6 +18,10 @@ impl Reconciler {
     /// Asks the holders whether the version of `key_id` that this node holds has 3 shares, or
     /// whether the key has moved to them from this node.
     pub(crate) fn check_damaged_key(&mut self, context: &mut Context, key_id: KeyId) {
+        // T7: the key can be of another cell, whose holders send this node no heartbeats.
+        if context.is_key_destroyed(&key_id) {
+            return context.request_erasure_answers(&context.list_erasure_blockers(&key_id));
+        }
         self.damaged_key_quorums.entry(key_id).or_default();
         let needs_query = match context.keys.get_latest(&key_id) {
             None => {

@@ -49,7 +49,7 @@ impl Task {
     /// V4: returns whether this node has the highest version, which can neither settle nor be
     /// superseded until an unreachable holder returns, and a recent round has found nothing to repair.
     pub(super) fn is_waiting_for_holder(&self, context: &Context, key_id: &KeyId) -> bool {
-        let Some((version, top)) = self.records.last_key_value() else { return false };
+        let Some((version, top)) = self.records.last() else { return false };
         let entry = context.keys.get_entry(key_id);
         let held = entry.and_then(|entry| entry.get_committed().next());
         self.state == KeyState::Recovered
@@ -265,7 +265,7 @@ impl Reconciler {
         let Some(task) = self.tasks.get(&key_id) else { return false };
         let later = task.find_later_dealing(context, entry);
         let is_below_row = task.has_lost_row_version(context, entry);
-        let Some((&top_id, top)) = (task.records.last_key_value())
+        let Some((&top_id, top)) = (task.records.last())
             .filter(|(id, _)| later.is_some() || is_below_row || entry.can_supersede(**id))
         else {
             return false;

@@ -267,7 +267,7 @@ impl Reconciler {
                                     .is_some_and(|inventory| inventory.has_complete_inventory))
                     })
                 };
-                task.records.range(version..).next().is_none()
+                task.records.keys().all(|known| *known < version)
                     && self.select_version_holders(context, &key_id, version).is_some_and(
                         |holders| {
                             holders.into_iter().filter(lacks_version).count()

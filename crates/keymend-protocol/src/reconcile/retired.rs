@@ -42,7 +42,7 @@ impl Task {
         };
         let has_retired_quorum = entry.get_settled().is_some_and(|held| {
             is_retired(held)
-                && self.records.last_key_value().is_some_and(|(version, known)| {
+                && self.records.last().is_some_and(|(version, known)| {
                     *version == held.id && self.count_shares(held.id, known, entry) >= THRESHOLD
                 })
         });

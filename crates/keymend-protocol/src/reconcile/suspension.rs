@@ -133,7 +133,7 @@ impl Task {
     /// R5: returns whether 3 responsive holders have shown the highest version. A failed repair then
     /// names only the reason of its last helper set, and another set can succeed at any time.
     pub(super) fn has_responsive_helpers(&self, context: &Context) -> bool {
-        self.records.last_key_value().is_some_and(|(version, known)| {
+        self.records.last().is_some_and(|(version, known)| {
             let helpers = self.list_helpers(*version, known).into_iter();
             helpers.filter(|helper| context.is_responsive(*helper)).count() >= THRESHOLD
         })
@@ -153,7 +153,7 @@ impl Task {
         else {
             return None;
         };
-        let (&version, known) = self.records.last_key_value()?;
+        let (&version, known) = self.records.last()?;
         let (record, row) = (&known.record, Row::from_record(&known.record));
         let entry = context.keys.get_latest_with_released(key_id);
         let has_share = entry.get_settled().is_some_and(|held| held.id == version);

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use super::{Reconciler, Release};
 use keymend_crypto::THRESHOLD;
+use litemap::LiteMap;
 
 use super::listing::InventoryClaim;
 use super::queue::{Lane, QueuePosition, Source};
@@ -47,10 +48,10 @@ pub(super) struct Task {
     pub(super) listings: Vec<InventoryClaim>,
     /// The holders in retired layouts that have suggested the key.
     pub(super) former_holders: Vec<NodeId>,
-    /// What holders answered to queries.
-    pub(super) views: BTreeMap<NodeId, View>,
+    /// What holders answered to queries. R9: a B-tree would allocate 11 entries for each waiting key.
+    pub(super) views: LiteMap<NodeId, View>,
     /// The versions whose certificates are verified, each with its strongest certificate.
-    pub(super) records: BTreeMap<VersionId, CertifiedRecord>,
+    pub(super) records: LiteMap<VersionId, CertifiedRecord>,
     /// The records that a job has verified after their round, by their stage. The next round knows them.
     pub(super) late_records: BTreeMap<(VersionId, Stage), CertifiedRecord>,
     /// Whether `records` has gained a version since the latest query was sent.
@@ -140,8 +141,8 @@ impl Task {
             is_outdated: false,
             listings: Vec::new(),
             former_holders: Vec::new(),
-            views: BTreeMap::new(),
-            records: BTreeMap::new(),
+            views: LiteMap::new(),
+            records: LiteMap::with_capacity(1),
             late_records: BTreeMap::new(),
             has_new_record: false,
             queried_state_tag: 0,

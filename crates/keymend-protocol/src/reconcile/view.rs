@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::task::{Phase, Task};
 use super::{ANSWER_TIMEOUT, Absence, ReconcileMessage, VersionList};
 use super::{Reconciler, RecoveryResult, RecoveryTimer};
-use crate::erasure::ErasureMessage;
+use crate::erasure::{ErasureMessage, is_foreign_destroyed_key};
 use crate::event::Event;
 use crate::flow::RequestStamp;
 use crate::key::{
@@ -48,7 +48,7 @@ pub struct KeyView {
 pub(super) struct View {
     pub(super) versions: VersionList,
     pub(super) successor: Option<VersionId>,
-    pub(super) denied: BTreeSet<VersionId>,
+    pub(super) denied: Box<[VersionId]>,
     pub(super) absence: Absence,
     /// Whether this is an answer to the current round.
     pub(super) is_fresh: bool,
@@ -132,6 +132,12 @@ impl Reconciler {
     }
 
     pub(super) fn query_holders(&mut self, context: &mut Context, key_id: KeyId) {
+        // T7: a restored peer can list such a key. No answer would end the task.
+        if is_foreign_destroyed_key(context, &key_id) {
+            self.set_task_phase(context, key_id, Phase::Repairing);
+            context.emit_event(Event::KeyStateChanged(key_id));
+            return self.close_task(key_id);
+        }
         let Some(task) = self.tasks.get_mut(&key_id) else { return };
         context
             .keys
@@ -140,7 +146,7 @@ impl Reconciler {
             .for_each(|entry| task.insert_known_entry(entry));
         let late_records = std::mem::take(&mut task.late_records).into_values();
         late_records.for_each(|certified| task.insert_known_record(certified));
-        task.views.values_mut().for_each(|view| view.is_fresh = false);
+        task.views.iter_mut().for_each(|(_, view)| view.is_fresh = false);
         (task.has_new_record, task.queried_state_tag) = (false, context.gossip.get_tag());
         let known: VersionList = task
             .records
@@ -318,7 +324,8 @@ impl Reconciler {
         versions.retain(|(version, stage)| *stage == Stage::Prepared || is_proved(version, *stage));
         let successor = successor.filter(|version| is_proved(version, Stage::Settled));
         // S6: the known versions are those of all holders together, so no constant bounds them.
-        let denied = denied.into_iter().filter(|id| task.records.contains_key(id)).collect();
+        let denied = task.records.keys().copied().filter(|id| denied.contains(id)).collect();
+        versions.shrink_to_fit();
         let view = View { versions, successor, denied, absence, is_fresh: true };
         task.views.insert(holder, view);
         let fresh_count = task.views.values().filter(|view| view.is_fresh).count();

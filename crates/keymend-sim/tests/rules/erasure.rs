@@ -814,3 +814,72 @@ mod known_issues {
         );
     }
 }
+
+/// Destroys keys after their moves and a retirement, changes the layout `later_change_count` more times,
+/// and restores node 1 to before all that. Returns the keys of which it has shares again.
+fn restore_former_holder_of_destroyed_keys(later_change_count: usize) -> (Cluster, Vec<KeyId>) {
+    let mut cluster = Cluster::with_node_count(6);
+    let mut key_ids =
+        Vec::from_iter((0..24).map(|_| cluster.create_key(Scheme::Ed25519).record.key_id));
+    cluster.run_for(5 * SECOND);
+    let backup = cluster.snapshot_disk(NodeId(1));
+    let add_zones = |cluster: &mut Cluster| {
+        let added = [(); 3].map(|()| cluster.add_node());
+        cluster.change_layout(&added, &[]);
+        cluster.run_for(20 * SECOND);
+        cluster.wait_until("the keys have moved", can_retire);
+        cluster.retire_old_layouts();
+    };
+    add_zones(&mut cluster);
+    for key_id in &key_ids {
+        let schedule = cluster.propose_schedule(*key_id, WAITING_PERIOD);
+        assert!(cluster.publish_proposal(&schedule));
+    }
+    cluster.run_for(WAITING_PERIOD + 20 * SECOND);
+    key_ids.iter().for_each(|key_id| cluster.set_key_status(*key_id, KeyStatus::Destroyed));
+    cluster.run_for(10 * SECOND);
+    key_ids.iter().for_each(|key_id| wait_for_erasure(&mut cluster, *key_id));
+    (0..later_change_count).for_each(|_| add_zones(&mut cluster));
+    cluster.restore_disk(NodeId(1), &backup);
+    key_ids.retain(|key_id| backup.entries.contains_key(key_id));
+    (cluster, key_ids)
+}
+
+fn list_incomplete_nodes(cluster: &Cluster) -> Vec<NodeId> {
+    let mut node_ids = cluster.list_nodes();
+    node_ids.retain(|node_id| !get_recovery(cluster, *node_id).is_complete);
+    node_ids
+}
+
+/// P6: the restored node lists those keys to their former holders, which only certificates answer.
+#[test]
+fn restored_node_leaves_no_former_holder_blocked_on_a_destroyed_key() {
+    let (mut cluster, _) = restore_former_holder_of_destroyed_keys(0);
+    drop_messages(&mut cluster, |_, recipient, message| {
+        recipient == NodeId(1) && matches!(message, Message::Erasure(_))
+    });
+    cluster.run_for(10 * SECOND);
+    let mut incomplete_nodes = list_incomplete_nodes(&cluster);
+    incomplete_nodes.retain(|node_id| *node_id != NodeId(1));
+    assert_eq!(incomplete_nodes, []);
+}
+
+/// T7: the signers never held its versions, so it keeps those shares until its own count has ended.
+#[test]
+fn restored_node_recovers_before_its_own_waiting_period_ends() {
+    for later_change_count in [0, 1] {
+        let (mut cluster, key_ids) = restore_former_holder_of_destroyed_keys(later_change_count);
+        let count_shares = |cluster: &Cluster| {
+            key_ids.iter().map(|id| list_shares(cluster, NodeId(1), *id).len()).sum::<usize>()
+        };
+        cluster.run_for(WAITING_PERIOD / 4);
+        assert_eq!(list_incomplete_nodes(&cluster), [], "{later_change_count}");
+        let kept_count = count_shares(&cluster);
+        cluster.restart_node(NodeId(1));
+        cluster.run_for(WAITING_PERIOD / 4);
+        assert_eq!(list_incomplete_nodes(&cluster), [], "{later_change_count}");
+        assert!(kept_count > 0 && count_shares(&cluster) == kept_count, "{kept_count}");
+        cluster.run_for(2 * WAITING_PERIOD);
+        assert_eq!(count_shares(&cluster), 0, "{later_change_count}");
+    }
+}

@@ -690,3 +690,22 @@ fn rebuild_slows_only_in_proportion_to_the_pauses_of_its_node() {
         "the node ran for {paused_count} periods instead of {steady_count}"
     );
 }
+
+/// With large stores, the replacements of a zone load less than their helpers, and start first.
+#[test]
+fn pass_waits_for_helpers_that_start_after_the_replacements() {
+    let Rebuild { mut cluster, shares } = Rebuild::with_node_count(6, 60);
+    let (replaced, helpers): (Vec<_>, Vec<_>) =
+        cluster.list_nodes().into_iter().partition(|node_id| node_id.0 % 3 == REQUESTER.0 % 3);
+    drop_messages(&mut cluster, |_, _, message| is_repair_response(message));
+    replaced.iter().for_each(|node_id| cluster.replace_node(*node_id));
+    cluster.run_for(SECOND);
+    helpers.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    cluster.clear_frame_hook();
+    replaced.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(3 * SECOND);
+    helpers.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_all_shares(&cluster), shares);
+    assert_eq!(list_range_events(&cluster, REQUESTER).concat().len(), shares.len());
+}

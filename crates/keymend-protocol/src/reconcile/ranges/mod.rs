@@ -19,7 +19,7 @@ use self::helpers::{Helpers, are_enough};
 use self::plan::{Plan, RangeAttempt};
 pub(super) use self::result::RangeReview;
 use super::{ANSWER_TIMEOUT, Reconciler};
-use crate::api::{WaitList, WaitReason};
+use crate::api::{NodeState, WaitList, WaitReason};
 use crate::flow::RequestStamp;
 use crate::repair::{RangeBody, RangeChecker};
 use crate::{Context, Instant, KeyId, NodeId};
@@ -230,8 +230,11 @@ impl Reconciler {
         let fallback_time =
             context.limits.single_repair_time * u32::try_from(missing_count).unwrap_or(u32::MAX);
         let fallback_time = fallback_time.min(MAX_HELPER_WAIT);
+        // After a restart of all nodes, the replacements load less than their helpers, and meet first.
+        let awaits_first_helper = ready.is_empty() && context.state == NodeState::Merging;
         let can_gain_helpers = !pass.helpers.have_all_answered(context)
-            && now - joined_at.max(pass.progressed_at) < ANSWER_TIMEOUT.max(fallback_time);
+            && (awaits_first_helper
+                || now - joined_at.max(pass.progressed_at) < ANSWER_TIMEOUT.max(fallback_time));
         if has_helpers && !pass.helpers.are_joining(context) {
             pass.skip_filled_part(context);
             self.plan_gaps(context, &ready);
