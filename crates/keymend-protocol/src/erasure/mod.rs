@@ -179,7 +179,9 @@ impl Erasures {
                 // D1: a new record would supersede a damaged one, which can be a share.
                 let can_store =
                     !context.keys.erased.is_durable(&key_id) && !reconciler.may_have_damage;
-                if (context.can_erase_suspended_key(&key_id) || can_store) && !context.keys.is_writing(&key_id) {
+                if (context.can_erase_suspended_key(&key_id) || can_store)
+                    && !context.keys.is_writing(&key_id)
+                {
                     context.rewrite_key(key_id);
                 }
             } else if is_final && !is_counting && !std::mem::replace(&mut open.has_voted, true) {

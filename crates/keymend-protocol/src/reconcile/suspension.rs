@@ -2,6 +2,9 @@
 //!
 //! An outage of two holders can block most keys of a node. A suspended key has no timer and causes
 //! no query. Whatever can change the result of its last round turns it into a task again.
+//!
+//! Beyond a window of tasks, so does a key whose helpers refuse or whose write fails. No event shows the
+//! end of those faults, so a few such keys are retried per tick, and one success resumes them all.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{self, Excluded, Unbounded};
@@ -23,6 +26,8 @@ use crate::{Context, Instant, KeyId, Namespace, NodeId};
 
 /// The keys per tick that are asked whether they have moved away.
 const MOVE_CHECKS_PER_TICK: usize = 8;
+/// The most refused keys that are retried at a time, to find out whether their fault has ended.
+const MAX_PROBE_COUNT: usize = 256;
 /// Fewer suspended keys can have adjacent IDs by chance.
 const MIN_DENSITY_SAMPLE_COUNT: usize = 8;
 
@@ -33,7 +38,7 @@ pub(super) struct SuspendedKey {
     pub(super) version: VersionId,
     namespace: Namespace,
     /// The reason that the key's state names.
-    pub(super) silent_holder: NodeId,
+    reason: BlockReason,
     /// Has a bit for the offset of each other holder that has shown `version`.
     helper_mask: u8,
     /// Whether this node has `version`, and only lacks 3 answers (R6).
@@ -46,7 +51,15 @@ pub(super) struct SuspendedKey {
 
 impl SuspendedKey {
     pub(super) fn get_state(&self) -> KeyState {
-        KeyState::Blocked(BlockReason::HolderUnreachable(self.silent_holder))
+        KeyState::Blocked(self.reason)
+    }
+
+    /// Returns `None` for a key that a helper or the store has refused.
+    pub(super) fn find_silent_holder(&self) -> Option<NodeId> {
+        match self.reason {
+            BlockReason::HolderUnreachable(holder) => Some(holder),
+            _ => None,
+        }
     }
 
     /// K4: returns the row of the missing version. No empty answer closes a task that has it.
@@ -65,6 +78,7 @@ struct ScanCause {
     /// on a pass.
     has_returned_holder: bool,
     follows_pass: bool,
+    includes_refused_keys: bool,
     includes_all_keys: bool,
 }
 
@@ -90,6 +104,9 @@ pub(super) struct Suspensions {
     /// The keys that scans have queued, oldest first. Their number is bounded until they start.
     resumed_keys: VecDeque<KeyId>,
     last_move_check: Option<KeyId>,
+    /// The refused keys whose retries have not ended.
+    probes: Vec<KeyId>,
+    last_probe: Option<KeyId>,
 }
 
 impl Suspensions {
@@ -141,17 +158,19 @@ impl Task {
 
     /// Returns the suspended form of this task and the holders that it awaits, if no round can have
     /// another result until one of those returns, a peer lists the key, or the entry changes.
-    /// `possible_holders` are those that a round asks.
+    /// `possible_holders` are those that a round asks. With `has_many_tasks`, a refused key counts too.
     fn create_suspension(
         &self,
         context: &Context,
         key_id: &KeyId,
         possible_holders: impl FnOnce() -> BTreeSet<NodeId>,
+        has_many_tasks: bool,
     ) -> Option<(SuspendedKey, Vec<NodeId>)> {
-        let (KeyState::Blocked(BlockReason::HolderUnreachable(silent_holder)), true) =
-            self.get_category()
-        else {
-            return None;
+        let (KeyState::Blocked(reason), true) = self.get_category() else { return None };
+        let silent_holder = match reason {
+            BlockReason::HolderUnreachable(holder) => Some(holder),
+            BlockReason::HelperRefused(_) | BlockReason::WriteFailed if has_many_tasks => None,
+            _ => return None,
         };
         let (&version, known) = self.records.last()?;
         let (record, row) = (&known.record, Row::from_record(&known.record));
@@ -177,7 +196,7 @@ impl Task {
         let has_other_work = self.has_damaged_record
             || self.was_unrecoverable
             || self.failed_helpers.is_some()
-            || (!has_share && self.has_responsive_helpers(context))
+            || (silent_holder.is_some() && (!has_share && self.has_responsive_helpers(context)))
             || !self.former_holders.is_empty()
             || !self.late_records.is_empty()
             || self.queried_state_tag != context.gossip.get_tag()
@@ -191,7 +210,7 @@ impl Task {
         // R6: the answer of a holder in any active layout can complete the round.
         let awaited_holders: Vec<_> = (possible_holders().into_iter())
             .filter(|holder| find_answer(holder).is_none() && !context.cluster.is_removed(*holder))
-            .chain([silent_holder])
+            .chain(silent_holder)
             .collect();
         // This node dials its cell peers until they answer.
         let is_silent = |holder: &NodeId| {
@@ -200,7 +219,7 @@ impl Task {
         let key = SuspendedKey {
             version,
             namespace: row.namespace,
-            silent_holder,
+            reason,
             helper_mask,
             has_share,
             was_recovered: self.was_recovered,
@@ -220,8 +239,10 @@ impl Reconciler {
     /// Suspends the task of `key_id`, whose round has ended. Returns false if it needs a retry.
     pub(super) fn suspend_task(&mut self, context: &Context, key_id: KeyId) -> bool {
         let possible_holders = || self.list_possible_holders(context, &key_id);
-        let suspension = (self.tasks.get(&key_id))
-            .and_then(|task| task.create_suspension(context, &key_id, possible_holders));
+        let has_many_tasks = self.tasks.len() > context.limits.recovery_window;
+        let suspension = (self.tasks.get(&key_id)).and_then(|task| {
+            task.create_suspension(context, &key_id, possible_holders, has_many_tasks)
+        });
         let Some((key, awaited_holders)) = suspension else { return false };
         self.close_task(key_id);
         *self.task_counts.entry((key.get_state(), true)).or_default() += 1;
@@ -332,6 +353,27 @@ impl Reconciler {
             self.request_scan(context, |cause| cause.includes_all_keys = true);
         }
         self.check_moving_keys(context);
+        self.probe_refused_keys(context);
+    }
+
+    /// P6: retries the next refused keys, and all of them once one has been repaired.
+    fn probe_refused_keys(&mut self, context: &mut Context) {
+        let mut probes = std::mem::take(&mut self.suspensions.probes);
+        if probes.iter().any(|key_id| !self.has_task(key_id)) {
+            self.request_scan(context, |cause| cause.includes_refused_keys = true);
+        }
+        probes.retain(|key_id| self.tasks.contains_key(key_id));
+        let start = self.suspensions.last_probe.take().map_or(Unbounded, Excluded);
+        let free_count =
+            MAX_PROBE_COUNT.min(context.limits.recovery_window).saturating_sub(probes.len());
+        let keys = self.suspensions.list_keys(start).take(free_count);
+        let keys: Vec<_> = keys.map(|(key_id, key)| (*key_id, key.find_silent_holder())).collect();
+        self.suspensions.last_probe = keys.last().map(|(key_id, _)| *key_id);
+        for (key_id, _) in keys.into_iter().filter(|(_, holder)| holder.is_none()) {
+            self.resume_task(context, key_id);
+            probes.push(key_id);
+        }
+        self.suspensions.probes = probes;
     }
 
     /// L4: holders that only this node cannot reach can move a key away, and no peer lists it then.
@@ -413,7 +455,7 @@ impl Reconciler {
         while suspensions.resumed_keys.pop_front_if(|key_id| !is_queued(key_id)).is_some() {}
         let mut start = Bound::Included(scan.next_key_id);
         for examined_count in 0.. {
-            let Some((&key_id, &SuspendedKey { is_due, .. })) =
+            let Some((&key_id, &key @ SuspendedKey { is_due, .. })) =
                 self.suspensions.list_keys(start).next()
             else {
                 return;
@@ -430,7 +472,11 @@ impl Reconciler {
             }
             let has_peer =
                 || !self.list_possible_holders(context, &key_id).is_disjoint(&cause.peers);
-            if is_due || cause.includes_all_keys || (!cause.peers.is_empty() && has_peer()) {
+            if is_due
+                || cause.includes_all_keys
+                || (cause.includes_refused_keys && key.find_silent_holder().is_none())
+                || (!cause.peers.is_empty() && has_peer())
+            {
                 self.resume_task(context, key_id);
                 self.suspensions.resumed_keys.push_back(key_id);
             }

@@ -22,7 +22,7 @@ impl Reconciler {
 
     pub(crate) fn collect_key_wait(&self, key_id: KeyId, waits: &mut WaitList) {
         if let Some(key) = self.suspensions.find_key(&key_id) {
-            return waits.add_waiters(WaitReason::Retry, 1, [key.silent_holder]);
+            return waits.add_waiters(WaitReason::Retry, 1, key.find_silent_holder());
         }
         let Some(task) = self.tasks.get(&key_id) else { return };
         let reason = task.phase.get_wait_reason();

@@ -398,3 +398,34 @@ fn repaired_keys_are_recovered_when_a_holder_of_the_new_layout_answers_again() {
         assert_eq!(get_recovery(&cluster, REQUESTER).blocked, 0, "is_paused {is_paused}");
     }
 }
+
+/// R9: no event shows the end of a cut between two helpers, or of a full disk.
+#[test]
+fn refused_keys_wait_without_tasks_and_resume_together() {
+    for is_disk_full in [false, true] {
+        let limits = Limits { recovery_window: 8, ..Limits::default() };
+        let (mut cluster, key_ids) = start_with_keys(6, 400, limits);
+        if !is_disk_full {
+            cluster.block_direction(NodeId(2), NodeId(3));
+            cluster.block_direction(NodeId(3), NodeId(2));
+            cluster.run_for(20 * SECOND);
+            cluster.crash_node(NodeId(4));
+        }
+        cluster.replace_node(REQUESTER);
+        cluster.set_disk_full(REQUESTER, is_disk_full);
+        cluster.run_for(40 * SECOND);
+        let blocked_count = get_recovery(&cluster, REQUESTER).blocked;
+        let queries = record_queries(&mut cluster);
+        cluster.run_for(4 * SECOND);
+        let queried: BTreeSet<_> =
+            queries.take().into_iter().map(|(_, key_id, _)| key_id).collect();
+        let counts = (queried.len(), blocked_count);
+        assert!(counts.1 > 120 && counts.0 <= 48, "is_disk_full {is_disk_full}: {counts:?}");
+        cluster.heal_partitions();
+        cluster.set_disk_full(REQUESTER, false);
+        cluster.run_for(8 * SECOND);
+        let recovery = get_recovery(&cluster, REQUESTER);
+        let held_count = select_keys(&cluster, &key_ids, &[REQUESTER]).len();
+        assert_eq!((recovery.is_complete, recovery.repaired), (true, held_count), "{is_disk_full}");
+    }
+}
