@@ -116,12 +116,20 @@ define_rare_states!(
     InvalidDealingRejected,
     /// A node rejected a forged certificate or result.
     ForgeryRejected,
+    /// A client got an ECDSA signature.
+    EcdsaSignatureReturned,
+    /// The SDK returned a signature.
+    SdkSignatureReturned,
 );
 
 /// These count how often a check makes an exception. Fewer than 1 seed in 10,000 reaches each, so a
 /// run does not require them.
 /// Only the seeds from [`crate::FIRST_IMPORT_SEED`] on have imported and named keys.
-const OPTIONAL_STATES: [RareState; 5] = [
+/// Only those from [`crate::FIRST_SDK_SEED`] on use the SDK, and on the stand-in
+/// arithmetic only those from [`crate::FIRST_ECDSA_SEED`] on use ECDSA.
+const OPTIONAL_STATES: [RareState; 7] = [
+    RareState::EcdsaSignatureReturned,
+    RareState::SdkSignatureReturned,
     RareState::KeyImported,
     RareState::NamedKeyCreated,
     RareState::ConfirmedWithThreeFaultyHolders,

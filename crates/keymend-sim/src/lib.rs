@@ -4,6 +4,7 @@
 //! queue in virtual time. [`run_seed`] subjects one to random faults and checks the promises P1 to
 //! P8 of `docs/internals/guarantees.md` after every event. All randomness derives from one seed.
 
+mod api;
 mod campaign;
 mod check;
 mod cluster;
@@ -14,6 +15,7 @@ mod random;
 mod rushing;
 mod samples;
 
+pub use api::ApiServers;
 pub use campaign::{CampaignReport, run_campaign};
 pub use check::Violation;
 pub use cluster::{
@@ -22,6 +24,8 @@ pub use cluster::{
 };
 pub use contributions::{edit_contributions, list_contribution_targets};
 pub use coverage::{Coverage, RareState};
-pub use random::{FIRST_IMPORT_SEED, SeedReport, TraceLevel, run_seed};
+pub use random::{
+    FIRST_ECDSA_SEED, FIRST_IMPORT_SEED, FIRST_SDK_SEED, SeedReport, TraceLevel, run_seed,
+};
 pub use rushing::{RushedCreation, RushingDealer};
 pub use samples::{SampleCluster, get_variant_name};

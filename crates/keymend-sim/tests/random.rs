@@ -1,6 +1,8 @@
 //! A fixed set of seeds of the random simulation, on the arithmetic of the build.
 
-use keymend_sim::{Coverage, FIRST_IMPORT_SEED, RareState, TraceLevel, run_campaign, run_seed};
+use keymend_sim::{
+    Coverage, FIRST_IMPORT_SEED, FIRST_SDK_SEED, RareState, TraceLevel, run_campaign, run_seed,
+};
 
 const SEED_COUNT: u64 = 300;
 const MAX_SEED_COUNT: u64 = 4 * SEED_COUNT;
@@ -46,6 +48,17 @@ fn fixed_seeds_with_imports_and_names_keep_every_promise() {
         run_campaign(FIRST_IMPORT_SEED..FIRST_IMPORT_SEED + 100, thread_count, 1, |_, _| {});
     assert_eq!(report.failures, [].into(), "`keymend-sim replay SEED` prints the trace");
     for state in [RareState::KeyImported, RareState::NamedKeyCreated] {
+        assert!(report.coverage.get_count(state) > 0, "{state:?}");
+    }
+}
+
+/// S6, S7. The first seed also runs twice.
+#[test]
+fn fixed_seeds_with_the_sdk_and_ecdsa_keep_every_promise() {
+    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(16));
+    let report = run_campaign(FIRST_SDK_SEED..FIRST_SDK_SEED + 60, thread_count, 1, |_, _| {});
+    assert_eq!(report.failures, [].into(), "`keymend-sim replay SEED` prints the trace");
+    for state in [RareState::SdkSignatureReturned, RareState::EcdsaSignatureReturned] {
         assert!(report.coverage.get_count(state) > 0, "{state:?}");
     }
 }

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keymend_crypto::THRESHOLD;
-use keymend_protocol::api::{ErrorCode, Operation, Request, Response};
+use keymend_crypto::{Scheme, THRESHOLD};
+use keymend_protocol::api::{
+    ErrorCode, Operation, Request, Response, SignArguments, SignatureOutput,
+};
 use keymend_protocol::key::{CertifiedRecord, KeyDetails, KeyRecord, Stage};
-use keymend_protocol::{KeyId, NodeId, RequestHandle, Seed};
+use keymend_protocol::{KeyId, NodeId, RequestHandle, RequestId, Seed};
 
 use super::{CheckResult, Checker, Protection, require};
 use crate::node_set::NodeSet;
@@ -114,22 +116,7 @@ impl Checker {
         }
         match (&operation, &reply.result) {
             (Operation::Sign(arguments), Ok(Response::Signature(output))) => {
-                let key = self.keys.get(&arguments.key_id);
-                let confirmed = key.and_then(|key| key.confirmed.as_ref());
-                require!(
-                    confirmed
-                        .is_some_and(|confirmed| confirmed.record.descriptor == output.descriptor)
-                        && output
-                            .is_valid_for(cluster.get_cluster_state().get_cluster_id(), arguments),
-                    "P1",
-                    "the signature of key_id {} does not verify",
-                    arguments.key_id
-                );
-                let holders: NodeSet = cluster.get_holders(arguments.key_id).into_iter().collect();
-                let is_recovering = key.is_some_and(|key| !(key.unrecovered & holders).is_empty());
-                self.coverage.mark(RareState::SignatureReturned);
-                self.coverage.mark_if(RareState::SignatureDuringRecovery, is_recovering);
-                self.check_signature_logged(cluster, request_id)?;
+                self.check_signature(cluster, request_id, arguments, output)?;
             }
             (Operation::CreateKey { namespace, scheme }, Ok(Response::Key(key))) => {
                 let KeyRecord { key_id, descriptor, .. } = &*key.record;
@@ -236,6 +223,34 @@ impl Checker {
         Ok(())
     }
 
+    /// P1, T4: a returned signature verifies under the confirmed key, and is in the audit logs.
+    pub(super) fn check_signature(
+        &mut self,
+        cluster: &Cluster,
+        request_id: RequestId,
+        arguments: &SignArguments,
+        output: &SignatureOutput,
+    ) -> CheckResult {
+        let key = self.keys.get(&arguments.key_id);
+        let confirmed = key.and_then(|key| key.confirmed.as_ref());
+        require!(
+            confirmed.is_some_and(|confirmed| confirmed.record.descriptor == output.descriptor)
+                && output.is_valid_for(cluster.get_cluster_state().get_cluster_id(), arguments),
+            "P1",
+            "the signature of key_id {} does not verify",
+            arguments.key_id
+        );
+        let holders: NodeSet = cluster.get_holders(arguments.key_id).into_iter().collect();
+        let is_recovering = key.is_some_and(|key| !(key.unrecovered & holders).is_empty());
+        self.coverage.mark(RareState::SignatureReturned);
+        self.coverage.mark_if(RareState::SignatureDuringRecovery, is_recovering);
+        self.coverage.mark_if(
+            RareState::EcdsaSignatureReturned,
+            output.descriptor.scheme == Scheme::EcdsaSecp256k1,
+        );
+        self.check_signature_logged(cluster, request_id)
+    }
+
     /// Returns whether the honest disks have no 3 shares of any version of the key of `operation`.
     fn has_lost_quorum(&self, cluster: &Cluster, operation: &Operation) -> bool {
         operation.get_key_id().filter(|key_id| self.keys.contains_key(key_id)).is_some_and(
@@ -301,7 +316,7 @@ impl Checker {
     }
 
     /// V2: a returned key is settled and, after a dealing, 3 holders have stored that durably.
-    fn check_returned_key(
+    pub(super) fn check_returned_key(
         &mut self,
         cluster: &Cluster,
         certified: &CertifiedRecord,

@@ -11,6 +11,7 @@ mod erasure;
 mod five_holder;
 mod governance;
 mod liveness;
+mod sdk;
 mod secrecy;
 mod storage;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use keymend_protocol::{Alarm, AuditEvent, KeyId, Node, NodeId, RecordDigest};
 
 pub(crate) use self::five_holder::list_triple_seeds;
 pub(crate) use self::liveness::check_key_convergence;
+pub(crate) use self::sdk::{SdkCall, SdkOutcome, SdkOutput};
 use crate::cluster::Observation;
 use crate::node_set::NodeSet;
 use crate::{Cluster, Coverage, MachineId, RareState};

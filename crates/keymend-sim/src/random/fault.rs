@@ -17,6 +17,9 @@ const MAX_DISK_STEP_TIME: Duration = Duration::from_secs(5);
 
 impl Simulation {
     pub(super) fn start_activity(&mut self, activity: Activity) {
+        if self.start_sdk_activity(activity) {
+            return;
+        }
         let Some(node_id) = self.draw_node(self.list_members()) else { return };
         let duration = self.draw_duration(self.profile.max_fault_duration);
         match activity {
@@ -78,6 +81,7 @@ impl Simulation {
             Activity::RotateLate => self.rotate_late(),
             Activity::ArmTrigger => self.arm_trigger(),
             Activity::AbandonCreation => self.abandon_creation(),
+            Activity::ImpairClientLinks => self.impair_client_links(duration),
             Activity::InjectLie => self.replay_message(),
         }
     }

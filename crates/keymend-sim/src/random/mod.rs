@@ -17,6 +17,7 @@ mod phase;
 mod profile;
 mod retirement;
 mod rushing;
+mod sdk;
 mod slow_peer;
 mod trace;
 mod workload;
@@ -34,6 +35,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use import::FIRST_IMPORT_SEED;
+pub use profile::FIRST_ECDSA_SEED;
+pub use sdk::FIRST_SDK_SEED;
 pub use trace::TraceLevel;
 
 use crate::check::{CheckResult, Checker, require};
@@ -127,6 +130,7 @@ struct Simulation {
     proposals: mistake::Proposals,
     commits: commit::Commits,
     statuses: retirement::Statuses,
+    sdk: Option<sdk::Sdk>,
 }
 
 impl Simulation {
@@ -134,8 +138,15 @@ impl Simulation {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut profile = profile::Profile::generate(&mut rng);
         profile.options.has_log = !(profile.options.seed >> 16).is_multiple_of(4);
-        let simulation = Self::from_profile(profile, rng, level);
-        Self { has_imports: seed >= FIRST_IMPORT_SEED, ..simulation }
+        if seed >= FIRST_ECDSA_SEED {
+            profile.focus_on_ecdsa();
+        }
+        let mut simulation = Self::from_profile(profile, rng, level);
+        simulation.has_imports = seed >= FIRST_IMPORT_SEED;
+        if seed >= FIRST_SDK_SEED {
+            simulation.start_sdk();
+        }
+        simulation
     }
 
     fn from_profile(profile: profile::Profile, mut rng: ChaCha8Rng, level: TraceLevel) -> Self {
@@ -176,6 +187,7 @@ impl Simulation {
             proposals: mistake::Proposals::default(),
             commits: commit::Commits::default(),
             statuses: retirement::Statuses::new(),
+            sdk: None,
         }
     }
 
@@ -190,8 +202,13 @@ impl Simulation {
                 .first_key_value()
                 .map(|((time, _), _)| *time)
                 .filter(|time| *time <= end);
-            if self.cluster.step(due.unwrap_or(end)) {
+            let deadline = due.unwrap_or(end);
+            let exchange_at = self.sdk.as_ref().map(|sdk| sdk.next_exchange_at);
+            let exchange_at = exchange_at.filter(|time| *time <= deadline);
+            if self.cluster.step(exchange_at.unwrap_or(deadline)) {
                 self.event_count += 1;
+            } else if exchange_at.is_some() {
+                self.exchange_sdk_data()?;
             } else if let Some((_, task)) = due.and_then(|_| self.scheduled_tasks.pop_first()) {
                 task(self);
             } else {

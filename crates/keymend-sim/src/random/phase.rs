@@ -25,6 +25,8 @@ impl Simulation {
         self.run_faults()?;
         self.check_degraded_cluster()?;
         self.check_healed_cluster()?;
+        self.finish_sdk_calls(RESUMPTION_TIMEOUT)?;
+        self.sdk = None;
         self.check_layout_changes_without_faults()?;
         self.checker
             .check_transcript(self.cluster.get_transcript(), self.cluster.get_vole_secrets())?;
@@ -90,6 +92,7 @@ impl Simulation {
         self.scheduled_tasks.clear();
         self.finish_rotation();
         self.cluster.heal_partitions();
+        self.restore_client_links();
         self.cluster.set_frame_faults(FrameFaults::default());
         self.interceptor.borrow_mut().filters.clear();
         self.interceptor.borrow_mut().trigger = None;
@@ -230,7 +233,9 @@ impl Simulation {
                 result.flatten()
             );
             Ok(())
-        })
+        })?;
+        self.finish_sdk_calls(RESUMPTION_TIMEOUT)?;
+        self.check_sdk_signing(key_id, RESUMPTION_TIMEOUT)
     }
 
     /// Runs until `check` passes, and returns its violation after `timeout`.

@@ -10,6 +10,9 @@ use rand::{Rng, RngExt};
 use super::limits::draw_limits;
 use crate::{AuditTiming, ClusterOptions, FrameFaults};
 
+/// In the seeds from this one on, half of the keys use ECDSA, on either arithmetic.
+pub const FIRST_ECDSA_SEED: u64 = 2_000_000_000_000;
+
 /// Something that the generator can start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Activity {
@@ -41,6 +44,7 @@ pub(super) enum Activity {
     ArmTrigger,
     AbandonCreation,
     InjectLie,
+    ImpairClientLinks,
 }
 
 #[derive(Debug)]
@@ -99,6 +103,14 @@ impl Profile {
         profile
     }
 
+    /// Adds ECDSA keys, and signatures between the faults.
+    pub(super) fn focus_on_ecdsa(&mut self) {
+        use Scheme::*;
+        self.schemes = vec![Ed25519, Bip340, EcdsaSecp256k1, EcdsaSecp256k1];
+        self.weights.push((Activity::Sign, 8));
+        self.activity_count *= 2;
+    }
+
     /// Makes some limits tiny, and adds the keys and the requests that exceed them.
     fn reduce_limits(&mut self, rng: &mut impl Rng) {
         let probability = choose(rng, &[0.1, 0.3, 1.0]);
@@ -136,6 +148,7 @@ impl Profile {
             max_repair_rate: rng.random_bool(0.1).then_some(20),
             ..ClusterOptions::default()
         };
+        // The lower seeds on the stand-in arithmetic are those of long runs, and stay cheap.
         let is_usable =
             |scheme: &Scheme| *scheme != Scheme::EcdsaSecp256k1 || !USES_STAND_IN_ARITHMETIC;
         let mut schemes = vec![Scheme::Ed25519, Scheme::Bip340];

@@ -11,7 +11,7 @@ use crate::create_sign_arguments;
 use crate::node_set::NodeSet;
 
 /// Keeps a seed cheap.
-const MAX_KEY_COUNT: usize = 8;
+pub(super) const MAX_KEY_COUNT: usize = 8;
 
 impl Simulation {
     pub(super) fn list_confirmed_keys(&self) -> Vec<KeyId> {

@@ -8,7 +8,6 @@ mod gray_failures;
 mod hot_key;
 mod many_clients;
 mod restart;
-mod server;
 mod simulation;
 
 use std::collections::BTreeSet;
