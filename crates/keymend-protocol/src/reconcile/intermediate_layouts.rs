@@ -55,11 +55,20 @@ fn has_intermediate_answers(
     let is_awaited = |holder: &NodeId| {
         *holder != context.id
             && !has_answered(*holder)
-            && !(is_drained(context, *holder) && context.needs_move(record))
+            && !(is_drained(context, *holder)
+                && context.needs_move(record)
+                && !has_forced_layout(context))
     };
     let layouts = context.cluster.get_active_layouts().skip(1);
     layouts.filter(|placement| placement.get_id() > record.layout).all(|placement| {
         let holders = placement.select_holders(record.key_id.get_seed());
         holders.into_iter().filter(is_awaited).count() < THRESHOLD
     })
+}
+
+/// T12: a committed layout brings the retirements before it. Only the drained holders can show one
+/// that precedes a forced layout.
+fn has_forced_layout(context: &Context) -> bool {
+    !context.cluster.get_log_heads().is_empty()
+        && context.cluster.list_uncommitted_changes().any(|(_, change)| change.has_layout())
 }

@@ -17,7 +17,7 @@ use crate::support::*;
 /// The node that is drained, and that lacks the change.
 const OUTDATED_NODE: NodeId = NodeId(6);
 
-fn force_change(cluster: &mut Cluster, change: &SignedChange, node_ids: &[NodeId]) {
+pub fn force_change(cluster: &mut Cluster, change: &SignedChange, node_ids: &[NodeId]) {
     for node_id in node_ids {
         cluster.with_node(*node_id, |node| node.force_changes(std::slice::from_ref(change)));
     }

@@ -11,6 +11,7 @@ use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Verdict};
 
+use crate::forced_layouts::force_change;
 use crate::moves::set_move_rate;
 use crate::regressions::swap_cells;
 use crate::retirement::{can_retire, list_blockers};
@@ -425,6 +426,11 @@ fn two_layouts_with_one_number_yield_one_key() {
 /// Returns whether only the retry's key settles. If `is_concurrent`, layout 3 is proposed without the retirement.
 /// With `is_draining`, it lacks the other cell and one of the original holders. With both, the cluster has a log.
 fn has_one_key_after_reordered_changes(is_concurrent: bool, is_draining: bool) -> bool {
+    has_one_key_after_delivery(is_concurrent, is_draining, false)
+}
+
+/// With `is_forced`, no entry lists layout 3, and the original holders take it from their cluster files.
+fn has_one_key_after_delivery(is_concurrent: bool, is_draining: bool, is_forced: bool) -> bool {
     let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
     let has_log = is_concurrent && is_draining;
     let mut cluster = Cluster::start(ClusterOptions { has_log, ..options });
@@ -454,14 +460,20 @@ fn has_one_key_after_reordered_changes(is_concurrent: bool, is_draining: bool) -
     }
     let layout = Record::Layout(layout);
     let state = if is_concurrent { &earlier_state } else { cluster.get_cluster_state() };
-    let change = cluster.sign_records(state.attach_retirements(layout));
+    let records = state.attach_retirements(layout);
+    let change =
+        if is_forced { cluster.approve_records(records) } else { cluster.sign_records(records) };
     let mut disk = cluster.snapshot_disk(holders[0]);
     disk.entries = hidden_entries;
     disk.changes.extend((!has_log).then(|| change.clone()));
     cluster.restore_disk(holders[0], &disk);
     cluster.partition_nodes(&old_cell);
-    let entry = cluster.get_cluster_state().list_log_changes().last().cloned();
-    cluster.submit_changes(holders[0], &Vec::from_iter(entry.into_iter().chain([change])));
+    if is_forced {
+        force_change(&mut cluster, &change, &old_cell);
+    } else {
+        let entry = cluster.get_cluster_state().list_log_changes().last().cloned();
+        cluster.submit_changes(holders[0], &Vec::from_iter(entry.into_iter().chain([change])));
+    }
     cluster.run_for(40 * SECOND);
     cluster.heal_partitions();
     cluster.run_for(40 * SECOND);
@@ -493,6 +505,55 @@ fn drain_that_arrives_without_an_earlier_retirement_yields_no_second_key() {
 #[test]
 fn drain_that_is_concurrent_with_a_retirement_yields_no_second_key() {
     assert!(has_one_key_after_reordered_changes(true, true));
+}
+
+/// Nothing orders a forced layout after the retirement, so the holders wait for the drained ones too.
+#[test]
+fn forced_drain_that_is_concurrent_with_a_retirement_yields_no_second_key() {
+    assert!(has_one_key_after_delivery(true, true, true));
+}
+
+/// Starts a committed, unsettled creation in layout 1. The holders of layout 2 die, and layout 3 drains them.
+fn start_creation_behind_dead_holders(is_forced: bool) -> (Cluster, KeyId) {
+    let options = ClusterOptions { node_count: 12, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(ClusterOptions { has_log: true, ..options });
+    let placement = cluster.get_cluster_state().get_newest_layout().unwrap().clone();
+    let (request, holders) = create_request(&mut cluster);
+    let key_id = strand_creation(&mut cluster, &request, holders[0], &holders[3..]);
+    drop_messages(&mut cluster, |_, _, message| !matches!(message, Message::Link(_)));
+    swap_cells(&mut cluster);
+    cluster.run_for(SECOND);
+    let mut layout = Layout { number: 3, ..placement.get_layout().clone() };
+    layout.cells.retain(|cell| cell.members.iter().any(|member| member.node_id == holders[0]));
+    let old_cell = Vec::from_iter(layout.cells[0].members.iter().map(|member| member.node_id));
+    layout.cells[0].members.retain(|member| member.node_id != holders[4]);
+    cluster.get_holders(key_id).into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    let records = vec![Record::Layout(layout)];
+    if is_forced {
+        let change = cluster.approve_records(records);
+        force_change(&mut cluster, &change, &old_cell);
+    } else {
+        cluster.publish_records(records);
+    }
+    cluster.clear_frame_hook();
+    (cluster, key_id)
+}
+
+/// L4: the cost of that wait.
+#[test]
+fn creation_waits_for_drained_holders_only_behind_a_forced_layout() {
+    let (mut cluster, key_id) = start_creation_behind_dead_holders(false);
+    cluster.wait_until("the key settles", |cluster| list_settled_keys(cluster).contains(&key_id));
+
+    let (mut cluster, key_id) = start_creation_behind_dead_holders(true);
+    let has_settled = |cluster: &Cluster| list_settled_keys(cluster).contains(&key_id);
+    assert!(!cluster.run_until(40 * SECOND, has_settled));
+    let changes = Vec::from_iter(cluster.list_running_nodes().into_iter().flat_map(|node_id| {
+        let state = cluster.get_node(node_id).get_cluster_state();
+        state.list_uncommitted_changes().map(|(_, change)| change.clone())
+    }));
+    assert!(cluster.publish_proposal(&changes[0]));
+    cluster.wait_until("the key settles after the layout's commit", has_settled);
 }
 
 /// V4: each such creation would occupy the dealing window until its timeout.
