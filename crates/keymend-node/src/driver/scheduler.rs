@@ -132,10 +132,14 @@ mod tests {
             thread::current().id()
         };
         let mut scheduler = Scheduler::new(32, run_job, move |_, batch| drop(sender.send(batch)));
-        (0..100).for_each(|_| scheduler.add_job(Priority::Background, ()));
-        scheduler.submit_remaining_jobs(|| false);
-        let thread_ids: HashSet<_> = batches.iter().flatten().take(100).collect();
-        assert!(thread_ids.len() <= 8, "{} threads", thread_ids.len());
+        let mut thread_ids = HashSet::new();
+        // On a loaded machine, the pool can need several rounds to start its threads.
+        for _ in 0..10 {
+            (0..100).for_each(|_| scheduler.add_job(Priority::Background, ()));
+            scheduler.submit_remaining_jobs(|| false);
+            thread_ids.extend(batches.iter().flatten().take(100));
+        }
+        assert_eq!(thread_ids.len(), 8);
     }
 
     #[test]

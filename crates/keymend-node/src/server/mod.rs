@@ -421,9 +421,13 @@ mod tests {
             tokio::io::AsyncReadExt::read_exact(&mut client, &mut vec![0; 512 << 10])
                 .await
                 .unwrap();
+            let deadline = std::time::Instant::now() + Duration::from_secs(30);
+            while progressed_at.lock().is_none() {
+                assert!(std::time::Instant::now() < deadline, "the server notices no progress");
+                sleep(Duration::from_millis(1)).await;
+            }
             // The server fills the send buffer.
             sleep(Duration::from_millis(10)).await;
-            assert!(progressed_at.lock().is_some());
         }
     }
 

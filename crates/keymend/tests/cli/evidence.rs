@@ -514,10 +514,21 @@ async fn query_reports_three_logs_restored_within_their_open_files() {
     workspace.run_command(&format!("sign {key_id} --message c0ffee"));
     let [row] = wait_for_checkpoints(&workspace, 1).try_into().unwrap();
     let signers: Vec<usize> = serde_json::from_value(row["logged_by"].clone()).unwrap();
-    wait_until("each node has logged the checkpoints of 2 signers, or 3 if it is none", || {
+    // On a slow machine, the backups have the first checkpoints, and the peers log the next after 60 s.
+    let parse_lines = |bytes: &[u8]| -> Vec<Value> {
+        bytes.split(|byte| *byte == b'\n').flat_map(serde_json::from_slice).collect()
+    };
+    wait_until("each node has logged a checkpoint that follows each signer's backup", || {
         paths.iter().zip(1..).all(|(path, node_id)| {
-            let event_count = fs::read_to_string(path).unwrap().matches("peer_checkpoint").count();
-            event_count >= signers.iter().filter(|signer| **signer != node_id).count()
+            let lines = parse_lines(&fs::read(path).unwrap());
+            signers.iter().filter(|signer| **signer != node_id).all(|signer| {
+                let backup = parse_lines(&backups[signer - 1]);
+                let last_sequence = backup.last().and_then(|line| line["sequence"].as_u64());
+                lines.iter().map(|line| &line["event"]).any(|event| {
+                    event["node_id"] == *signer
+                        && event["checkpoint"]["sequence"].as_u64() > last_sequence
+                })
+            })
         })
     });
     cluster.kill_all_nodes();

@@ -42,8 +42,10 @@ async fn cancelled_destruction_from_an_outdated_file_erases_nothing() {
     let key_id = workspace.run_command("key create --scheme ed25519");
     let key = format!("{key_id} {APPROVAL}");
     workspace.run_command(&format!("key schedule-destruction {key} --waiting-period 1s"));
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    workspace.run_command(&format!("key destroy {key} --propose destroy.proposal"));
+    let proposal = format!("key destroy {key} --propose destroy.proposal");
+    wait_until("the waiting period has ended", || {
+        workspace.build_command(&proposal).output().unwrap().status.success()
+    });
     workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
     workspace.run_command(&format!("key enable {key}"));
     let outdated = "--cluster outdated.json";
@@ -345,8 +347,8 @@ async fn offline_permissions_from_an_outdated_file_undo_no_revocation() {
     }
 }
 
-/// Only root can run a command as another user.
 #[test]
+#[ignore = "needs root, to run a command as another user; .ci/namespaces runs it"]
 fn member_of_the_group_keeps_the_group_of_a_cluster_file() {
     let (owner_id, member_id, group_id) = (61_001, 61_002, 61_003);
     let workspace = Workspace::new();
@@ -355,9 +357,7 @@ fn member_of_the_group_keeps_the_group_of_a_cluster_file() {
     let entries =
         fs::read_dir(workspace.get_directory()).unwrap().map(|entry| entry.unwrap().path());
     for path in entries.chain([workspace.get_directory().to_owned()]) {
-        if chown(path, Some(member_id), None).is_err() {
-            return eprintln!("skipped: this test needs root");
-        }
+        chown(path, Some(member_id), None).expect("the test needs root");
     }
     let path = workspace.get_path("cluster.json");
     chown(&path, Some(owner_id), Some(group_id)).unwrap();

@@ -455,3 +455,55 @@ async fn kill_during_a_finalization_loses_nothing() {
     }
     assert!(outcomes.contains(&0) && outcomes.contains(&5));
 }
+
+/// The disks are those after a kill of all nodes, when only some have stored the finalization.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs a build of the previous release; run .ci/upgrade"]
+async fn previous_release_finalizes_after_a_kill_that_leaves_both_formats() {
+    let old = &PathBuf::from(env::var("KEYMEND_PREVIOUS_BINARY").unwrap());
+    let new = Path::new(BINARY);
+    for raised_count in [1, 6] {
+        let cluster = MixedCluster::start_previous_release(old).await;
+        let (workspace, node_ids) = (&cluster.workspace, cluster.nodes.get_node_ids());
+        let restart_nodes = async || {
+            for &node_id in &node_ids {
+                cluster.nodes.restart_node(node_id).await.unwrap();
+            }
+            cluster.nodes.wait_until_ready(&node_ids, TIMEOUT).await.unwrap();
+        };
+        let copy_data = |source: &str, destination: &str| {
+            for node_id in &node_ids[raised_count..] {
+                let directory = workspace.get_path(&format!("node-{node_id}"));
+                let _ = fs::remove_dir_all(directory.join(destination));
+                let mut command = Command::new("cp");
+                command.args(["--archive", source, destination]).current_dir(directory);
+                assert!(command.status().unwrap().success());
+            }
+        };
+        let key_ids = workspace.run_command("key create --scheme ed25519 --count 5");
+        cluster.approve_change(old, 0, &build_enrollment(workspace, "former"));
+        cluster.approve_change(old, 0, "client revoke former");
+        cluster.select_release(new);
+        cluster.stop_nodes(&node_ids).await;
+        copy_data("data", "earlier-data");
+        let earlier_file = workspace.read_file("cluster.json");
+        restart_nodes().await;
+        cluster.wait_until_ready().await;
+        cluster.approve_change(new, 0, "cluster finalize-upgrade");
+        cluster.nodes.kill_all_nodes();
+        node_ids.iter().for_each(|node_id| workspace.wait_for_unlock(node_id.0));
+        copy_data("earlier-data", "data");
+        workspace.write_file("cluster.json", earlier_file);
+        let formats = [BASE_DIRECTORY_FORMAT, BASE_DIRECTORY_FORMAT + 1];
+        assert_eq!(cluster.list_directory_formats(), formats.into());
+
+        restart_nodes().await;
+        cluster.approve_change(new, 0, "cluster finalize-upgrade");
+        assert_eq!(cluster.list_directory_formats(), [formats[1]].into());
+        cluster.approve_change(new, 0, "layout set-rate 7");
+        cluster.wait_until_ready().await;
+        workspace.write_file("key-ids", &key_ids);
+        workspace.run_command("key refresh --keys-from key-ids");
+        workspace.expect_error(1, "key list --client-key former.key", "is revoked");
+    }
+}
