@@ -336,6 +336,27 @@ fn corrupt_node_spreads_no_expired_submission() {
     assert_eq!(list_nodes_with(&cluster, &expired), []);
 }
 
+/// T3, T8: the other nodes cannot tell this from a corrupt node that shows an abandoned replacement.
+#[test]
+fn expired_replacement_spreads_from_the_only_node_that_has_it() {
+    let (mut cluster, _) = start_nodes(5);
+    let (informed, stolen) = (NodeId(1), NodeId(5));
+    let state = cluster.get_cluster_state();
+    let record = state.propose_incarnation(stolen, PublicKey([7; 32]), cluster.get_unix_ms());
+    let replacement = cluster.approve_records(vec![record]);
+    cluster.submit_changes(informed, std::slice::from_ref(&replacement));
+    let others = list_ids(2..=4);
+    others.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    cluster.crash_node(stolen);
+    assert_eq!(list_nodes_with(&cluster, &replacement), [informed]);
+    for node_id in list_ids(1..=4) {
+        cluster.set_clock_skew(node_id, 30 * 86_400_000);
+    }
+    others.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(list_nodes_with(&cluster, &replacement), list_ids(1..=4));
+}
+
 /// T12: nobody has checked that drain against this state.
 #[test]
 fn command_commits_no_superseded_change_that_only_its_own_state_has() {

@@ -50,6 +50,10 @@ fn run_with_core_wait(
 
 /// Returns how many of 200 keys move within 4 s, once `core_wait` has lasted for `age`.
 fn count_moves(is_signing: bool, core_wait: Duration, age: Duration) -> usize {
+    count_moves_at_rate(is_signing, core_wait, age, 50)
+}
+
+fn count_moves_at_rate(is_signing: bool, core_wait: Duration, age: Duration, rate: u32) -> usize {
     let (mut cluster, keys, new_holders) = start_paused_moves(200);
     let key = is_signing.then_some(&keys[0]);
     run_with_core_wait(&mut cluster, key, core_wait, age);
@@ -57,7 +61,7 @@ fn count_moves(is_signing: bool, core_wait: Duration, age: Duration) -> usize {
         let is_plan = matches!(message, Message::Deal(DealMessage::Start(_)));
         (is_plan && recipient == new_holders[0]).then_some(())
     });
-    set_move_rate(&mut cluster, 2, 50);
+    set_move_rate(&mut cluster, 2, rate);
     run_with_core_wait(&mut cluster, key, core_wait, 4 * SECOND);
     plans.take().len()
 }
@@ -73,6 +77,20 @@ fn moves_slow_down_only_while_signing_waits_for_a_core_and_never_stop() {
 #[test]
 fn wait_that_slower_moves_do_not_end_delays_a_drain_only_briefly() {
     assert_eq!(count_moves(true, LONG_WAIT, 16 * SECOND), 200);
+}
+
+#[test]
+fn lasting_wait_never_admits_more_than_three_eighths_of_the_moves() {
+    let full_count = count_moves_at_rate(true, Duration::ZERO, 2 * SECOND, 8);
+    assert!(full_count < 200, "the rate limits no move");
+    for age in [10, 16, 60].map(Duration::from_secs) {
+        let count = count_moves_at_rate(true, LONG_WAIT, age, 8);
+        // Each node's first move needs no wait.
+        assert!(
+            (5..=full_count * 3 / 8 + 5).contains(&count),
+            "{count} of {full_count} keys move after {age:?}"
+        );
+    }
 }
 
 #[test]
@@ -114,10 +132,13 @@ fn announced_move_needs_no_attestation_of_other_witnesses() {
     cluster.wait_until("no key awaits a move", |cluster| {
         (1..=5).all(|id| cluster.get_node(NodeId(id)).get_status().keys.awaiting_move == Some(0))
     });
-    cluster.run_for(SECOND);
-    let row_count: usize = row_counts.take().into_iter().sum();
     let expected = keys.len() * 5 * new_holders.len();
-    assert!((expected..expected * 3 / 2).contains(&row_count), "{row_count} attested rows");
+    // Attestations leave at the next tick. Other witnesses would be asked 4 ticks after a move.
+    for duration in [SECOND, 10 * SECOND] {
+        cluster.run_for(duration);
+        let row_count: usize = row_counts.borrow().iter().sum();
+        assert!((expected..expected * 3 / 2).contains(&row_count), "{row_count} attested rows");
+    }
 }
 
 #[test]

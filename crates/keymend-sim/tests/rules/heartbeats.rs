@@ -5,6 +5,7 @@ use std::time::Duration;
 use keymend_crypto::Scheme;
 use keymend_protocol::NodeId;
 use keymend_protocol::api::Operation;
+use keymend_protocol::attempts::DEFAULT_LATENCY_TARGET;
 use keymend_protocol::link::LinkMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
@@ -66,6 +67,40 @@ fn silence_is_detected_sooner_on_a_link_with_a_request() {
     cluster.run_for(3 * SECOND);
     cluster.with_node(outsider, |_| ());
     assert_eq!(list_unresponsive_peers(&cluster, outsider), [silent]);
+}
+
+#[test]
+fn silence_on_an_idle_link_of_a_small_cell_is_detected_within_the_request_timeout() {
+    for offset_ms in [0, 250, 500, 750] {
+        let mut cluster = Cluster::with_node_count(13);
+        cluster.run_for(5 * SECOND + Duration::from_millis(offset_ms));
+        cluster.cut_power(NodeId(2));
+        cluster.run_for(Duration::from_millis(2510));
+        cluster.with_node(NodeId(1), |_| ());
+        assert_eq!(list_unresponsive_peers(&cluster, NodeId(1)), [NodeId(2)], "{offset_ms} ms");
+    }
+}
+
+/// P4, S5: no signature depends on the detection, which takes up to 5.5 s on an idle link.
+#[test]
+fn signatures_are_on_time_before_two_silent_holders_are_detected() {
+    for (scheme, silence_ms) in
+        [(Scheme::Ed25519, 0), (Scheme::Bip340, 2600), (Scheme::Ed25519, 4000)]
+    {
+        let mut cluster = start_large_cell();
+        let key = cluster.create_key(scheme);
+        cluster.run_for(10 * SECOND);
+        let (silent, running) = key.record.holders.split_at(2);
+        silent.iter().for_each(|node_id| cluster.cut_power(*node_id));
+        cluster.run_for(Duration::from_millis(silence_ms));
+        let entry_nodes = [running, &[find_outsider(&cluster, &key.record.holders)]].concat();
+        let send_request = |node_id| cluster.send_sign_request(node_id, &key);
+        for handle in Vec::from_iter(entry_nodes.into_iter().map(send_request)) {
+            let reply = cluster.wait_for_reply(handle);
+            let is_on_time = reply.result.is_ok() && reply.latency <= DEFAULT_LATENCY_TARGET;
+            assert!(is_on_time, "silence_ms {silence_ms}: {reply:?}");
+        }
+    }
 }
 
 /// The sender of an ignored request must not take a live peer for unresponsive.

@@ -778,13 +778,10 @@ fn restored_holders_that_later_find_an_unrecoverable_key_omit_no_key() {
 /// Restores the 3 common holders of 2 of 90 keys while a zone is down. Lists the keys after the other
 /// holders of the first key have returned, and then after those of the second.
 ///
-/// With `has_replacement`, the rows spread first, and one holder of the second key is replaced.
+/// With `has_replacement`, one holder of the second key is replaced before any returns.
 fn count_keys_while_a_zone_returns(has_replacement: bool) -> [Result<usize, ErrorCode>; 2] {
     let mut cluster = Cluster::with_node_count(12);
     let keys = [(); 90].map(|()| cluster.create_key(Scheme::Ed25519).record);
-    if has_replacement {
-        cluster.run_for(3 * SECOND);
-    }
     let zone = [3, 6, 9, 12].map(NodeId);
     // Both keys have the same 3 holders outside `zone`, and no common holder in it.
     let mut pairs = keys.iter().flat_map(|first| keys.iter().map(move |second| (first, second)));

@@ -89,7 +89,9 @@ fn committed_omitted_changes_spread_from_one_peer_before_a_node_serves() {
 fn rotate_beside_revocation(cluster: &mut Cluster, informed: &[NodeId]) {
     let (rotation, revocation) = (cluster.propose_rotation(), approve_revocation(cluster));
     cluster.partition_nodes(informed);
-    cluster.submit_changes(informed[0], &[revocation]);
+    for node_id in informed {
+        cluster.submit_changes(*node_id, std::slice::from_ref(&revocation));
+    }
     let mut submitter = cluster.create_submitter(vec![rotation.change.clone()]);
     submitter.reachable.retain(|node_id| !informed.contains(node_id));
     cluster.finish_submitter(submitter).unwrap();
@@ -112,6 +114,25 @@ fn revocation_of_retired_operators_stays_on_one_node_after_old_replacements() {
         cluster.run_for(10 * SECOND);
     }
     assert_eq!([1, 2, 3, 4, 5].map(|id| count_omissions(&cluster, id)), [1, 0, 0, 0, 0]);
+}
+
+/// T9: neither a corrupt zone nor a corrupt cell lets retired operators restrict the other nodes.
+#[test]
+fn revocation_of_retired_operators_spreads_from_no_zone_or_cell() {
+    let cases: [(_, _, &[u32]); 3] =
+        [(9, 1, &[1, 4, 7]), (18, 2, &[1, 2, 10]), (15, 3, &[1, 2, 3, 4, 5])];
+    for (node_count, cell_count, informed) in cases {
+        let options = ClusterOptions { node_count, cell_count, ..Default::default() };
+        let (mut cluster, _) = start_voting_cluster(options);
+        let informed_nodes = Vec::from_iter(informed.iter().copied().map(NodeId));
+        rotate_beside_revocation(&mut cluster, &informed_nodes);
+        let others = (1..=node_count).filter(|id| !informed.contains(id));
+        others.for_each(|id| cluster.restart_node(NodeId(id)));
+        cluster.wait_until_ready();
+        cluster.run_for(10 * SECOND);
+        let with_omission = (1..=node_count).filter(|id| count_omissions(&cluster, *id) > 0);
+        assert_eq!(Vec::from_iter(with_omission), informed);
+    }
 }
 
 /// A limit of the threat model: it has the same bytes as a forgery by the retired keys.

@@ -259,8 +259,18 @@ fn omitted_disabling_stops_no_creation_refresh_or_lookup_of_other_keys() {
 /// S7: the key is in the other cell, and neither the entry node nor its cell has applied that layout.
 #[test]
 fn key_of_an_omitted_layout_is_not_denied_by_restored_holders() {
-    let options =
-        ClusterOptions { node_count: 12, cell_count: 2, has_log: true, ..Default::default() };
+    check_omitted_layout_beside_restored_holders(true);
+}
+
+/// Before entry 0, an omitted change does not spread, and the restored nodes are a majority of their cell.
+#[test]
+#[should_panic(expected = "restored holders deny the key")]
+fn key_of_an_omitted_layout_is_not_denied_by_restored_holders_without_a_log() {
+    check_omitted_layout_beside_restored_holders(false);
+}
+
+fn check_omitted_layout_beside_restored_holders(has_log: bool) {
+    let options = ClusterOptions { node_count: 12, cell_count: 2, has_log, ..Default::default() };
     let mut cluster = Cluster::start(options);
     let request = cluster.create_key_request(Scheme::Ed25519);
     let old_holders = cluster.get_holders(KeyId::new(request.derive_seed(), [0; 24]));
@@ -275,7 +285,11 @@ fn key_of_an_omitted_layout_is_not_denied_by_restored_holders() {
     for attempt in 0..100 {
         cluster.run_for(SECOND / 10);
         let result = cluster.get_key(old_holders[0], key_id);
-        assert_ne!(get_error_code(result), Some(ErrorCode::KeyNotFound), "attempt {attempt}");
+        assert_ne!(
+            get_error_code(result),
+            Some(ErrorCode::KeyNotFound),
+            "restored holders deny the key in attempt {attempt}"
+        );
     }
 }
 

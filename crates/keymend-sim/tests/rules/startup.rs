@@ -8,7 +8,7 @@ use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::repair::{RepairMessage, RepairTarget};
 use keymend_protocol::settle::Step;
-use keymend_protocol::{KeyId, NodeId};
+use keymend_protocol::{KeyId, NodeId, StartQuorum};
 use keymend_sim::{Cluster, ClusterOptions};
 
 use crate::mixed_backups::take_backups;
@@ -330,6 +330,27 @@ fn starting_holders_in_a_minority_erase_no_destroyed_key() {
     for holder in holders {
         assert_eq!(list_shares(&cluster, holder, key_id).len(), 1, "node_id {holder}");
     }
+}
+
+/// T3, D1: all other holders confirm the destruction, but the voters may have a cancellation.
+#[test]
+fn holder_that_awaits_the_voters_erases_no_damage_of_a_destroyed_key() {
+    let options =
+        ClusterOptions { node_count: 10, cell_count: 2, has_log: true, ..Default::default() };
+    let mut cluster =
+        Cluster::start(ClusterOptions { start_quorum: StartQuorum::Cluster, ..options });
+    let key = cluster.create_key(keymend_crypto::Scheme::Ed25519).record;
+    let (key_id, holder) = (key.key_id, key.holders[0]);
+    cluster.partition_nodes(&key.holders);
+    destroy_key(&mut cluster, key_id);
+    // The holder stores its receipt of the destruction, whose waiting period is at least 10 s.
+    cluster.run_for(3 * SECOND);
+    cluster.restart_node(holder);
+    let can_erase = |cluster: &Cluster| cluster.get_node(holder).can_erase_damage(&key_id);
+    assert!(!cluster.run_until(30 * SECOND, can_erase));
+    assert_eq!(get_state(&cluster, holder), NodeState::Merging);
+    cluster.heal_partitions();
+    cluster.wait_until("the holder may erase the key's damage", can_erase);
 }
 
 /// S7: each of the 3 running holders can compare its inventory with only 2 others.

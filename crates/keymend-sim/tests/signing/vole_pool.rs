@@ -179,6 +179,25 @@ fn erases_the_pools_after_a_suspension() {
     assert!(!replay_round1(&mut fixture, &messages, victim));
 }
 
+/// S9: a node announces only halves that it has. Its next tick would erase them too.
+#[test]
+fn erases_the_pools_at_a_suspension_and_not_only_at_the_next_tick() {
+    let mut fixture = start_compact_holders();
+    let victim = fixture.peers[0];
+    for skew_ms in [5_000, 10_000] {
+        fixture.cluster.set_clock_skew(victim, skew_ms);
+        // An input advances the node's clock.
+        fixture.cluster.with_node(victim, |_| ());
+    }
+    fixture.cluster.run_for(SECOND / 10);
+    let messages = fixture.take_messages();
+    let is_announcement = |(sender, recipient, message): &Envelope| {
+        (*sender, *recipient) == (victim, fixture.coordinator)
+            && matches!(message, SignMessage::Vole(VoleMessage::Erased))
+    };
+    assert_eq!(messages.into_iter().filter(is_announcement).count(), 1);
+}
+
 /// Repeats `refill` until `victim` has answered 2,000 more VOLEs. With `sends_seeds`, those become compact.
 fn request_unused_voles(
     fixture: &mut Fixture,
@@ -488,6 +507,19 @@ fn pools_grow_during_an_outage() {
     sign_steadily(&mut fixture, 1700, SECOND / 200);
     let count = count_pooled_signatures(&mut fixture);
     assert!((800..=1000).contains(&count), "{count}");
+}
+
+/// S6: the slower growth of a hot key's pools makes no request wait for a refill.
+#[test]
+fn pools_of_a_hot_key_grow_during_an_outage_and_delay_no_request() {
+    let mut fixture = start_compact_holders();
+    let latency = sign_steadily(&mut fixture, 1700, SECOND / 500);
+    let awaited_count = count_awaited_refills(&fixture.take_messages());
+    let count = count_pooled_signatures(&mut fixture);
+    assert!(
+        awaited_count == 0 && latency < SECOND / 100 && (250..=400).contains(&count),
+        "{awaited_count} awaited refills, a latency of {latency:?} and {count} pooled signatures"
+    );
 }
 
 /// R9: at 500 signatures/s, each holder uses 1,000 VOLEs/s.
