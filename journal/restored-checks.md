@@ -11,7 +11,7 @@ The checks of the audit log, of `io_uring`, of the reseal and of single seeds ha
 | `progress_of_a_tcp_reader_shows_within_half_a_mebibyte` allowed 10 ms | It polls, and still reads nothing meanwhile |
 | `cancelled_destruction_from_an_outdated_file_erases_nothing` slept for exactly the waiting period | It polls the command |
 | `query_reports_three_logs_restored_within_their_open_files` counted any checkpoints of peers | If the start took over 5 s, those preceded the backups and showed no restore. It now waits for each signer's checkpoint after its backup. The race was found by reading |
-| No upper bound on the move throttle's raised rate | `lasting_wait_never_admits_more_than_three_eighths_of_the_moves`, after 10, 16 and 60 s. With 3/4 in the product, 70 of 100 keys move and it fails. The former bound after 10 s contradicts the deliberate rise, without which a drain beside other programs takes 32 times as long |
+| No upper bound on the move throttle's raised rate | `lasting_wait_never_admits_more_than_three_eighths_of_the_moves`, after 10, 16 and 60 s. With 3/4 in the product, 70 of 100 keys move and it fails. The former bound after 10 s contradicts the deliberate rise, without which a drain beside other programs takes up to 32 times as long |
 | Two catalog tests waited 3 s more for rows | Both waits are gone, since [the answer waits for the row](bugs/row-spread-after-the-answer.md): `replacement_beside_three_restored_holders_omits_no_key` and `four_restored_holders_deny_no_key_that_was_just_confirmed` |
 | `recovery_is_incomplete_while_a_key_could_be_undiscovered` runs for 5 s, and tests drop the catalog's messages | Not weaker. The recovery must stay incomplete, so more time is stricter. Without the catalog, the rule under test is the only one that can make it pass |
 | The omission test lost its case without a log | **It fails,** so the change had hidden a wrong answer. See below |
@@ -24,7 +24,7 @@ The checks of the audit log, of `io_uring`, of the reseal and of single seeds ha
 | `pools_grow_during_an_outage` went from 500 to 200 signatures/s | The product is weaker [on purpose](three-holder-cost.md): at 500/s the pools reach 262 signatures, not 800. The former load is back in `pools_of_a_hot_key_grow_during_an_outage_and_delay_no_request`, which also allows no wait for a refill |
 | `paces_the_setups_that_no_request_needs` reports busy cores first | Its bound is unchanged. The former test required pauses on idle cores, where they protect no signature and [delay readiness](zone-readiness.md), so it was wrong about R9 |
 | `announced_move_needs_no_attestation_of_other_witnesses` got a second more | That relaxed only its lower bound, by the tick that sends attestations. Both versions counted before other witnesses would be asked for the last keys, so it now counts again 10 s later |
-| The full run of the mutations needed another script | `mutations/run` works: at a load of 200 on 32 cores, 5 minutes for the first build, and 13 to 37 s for each of 8 mutations. That extrapolates to 3 hours or more for all 745 in one job. No full run was made |
+| The full run of the mutations needed another script | `mutations/run` works: at a load of 200 on 32 cores, 5 minutes for the first build, and 13 to 37 s for each of 8 mutations. That extrapolates to 3 hours or more for all 741 in one job. No full run was made |
 
 ## An omitted layout before entry 0
 
