@@ -14,3 +14,19 @@
           `keymend node approve {{ keymend_node_id }} --public-key KEY`. See docs/manual/node-replacement.md.
 
     - ansible.builtin.import_role: { name: keymend, tasks_from: wait }
+
+    # The cluster is also healthy without this host while the node's earlier host runs.
+    - name: Ask this host's node whether it is ready
+      ansible.builtin.uri:
+        url: http://{{ keymend_metrics_listen }}/readyz
+        use_proxy: false
+        return_content: true
+        status_code: [200, 503]
+      register: keymend_readiness
+
+    - name: Require that the cluster uses this host
+      ansible.builtin.fail:
+        msg: >-
+          The node on {{ inventory_hostname }} is not approved or not ready ({{ keymend_readiness.content | trim }}).
+          If the earlier host of node {{ keymend_node_id }} still runs, approve this one with --fence-running, and repeat this playbook.
+      when: keymend_readiness.status | default(200) != 200

@@ -13,7 +13,7 @@
   become: true
   gather_facts: false
   any_errors_fatal: true
-  vars: { keymend_is_repair: true }
+  vars: { keymend_is_upgrade: true, keymend_is_repair: true }
   roles: [keymend]
   tasks:
     - ansible.builtin.import_role: { name: keymend, tasks_from: restart }
@@ -25,6 +25,7 @@
   gather_facts: false
   serial: "{{ keymend_batch_size | default(1) }}"
   any_errors_fatal: true
+  vars: { keymend_is_upgrade: true }
   roles: [keymend]
   tasks:
     - ansible.builtin.import_role: { name: keymend, tasks_from: restart }

@@ -49,9 +49,6 @@
       ansible.builtin.fail: { msg: "{{ keymend_verdict.stderr or keymend_verdict.msg }}" }
       when: keymend_verdict.rc != 0
 
-    - name: Record the restart until the cluster is healthy
-      ansible.builtin.file: { path: "{{ keymend_restart_record }}", state: touch, follow: false, mode: "0644" }
-
     - ansible.builtin.import_tasks: start.yml
 
 - ansible.builtin.import_tasks: wait.yml
