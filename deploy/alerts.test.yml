@@ -487,7 +487,7 @@ tests:
       - series: 'keymend_audit_archive_failures_total{job="keymend", instance="n1"}'
         values: 0x5 1x105
       - series: 'keymend_audit_remaining_days{job="keymend", instance="n2"}'
-        values: 6x60 0x50
+        values: 6x60 1x50
       - series: 'keymend_audit_archive_failures_total{job="keymend", instance="n2"}'
         values: 0+6x110
     alert_rule_test:
@@ -504,7 +504,7 @@ tests:
         exp_alerts:
           - exp_labels: { job: keymend, severity: critical, instance: n2 }
             exp_annotations:
-              summary: "n2 will fill its audit volume within a day, and then stop signing."
+              summary: "n2 has less than 2 days until its audit volume is full, and refuses its busiest client a day earlier."
       - alertname: KeymendAuditArchiveFailing
         eval_time: 22m
         exp_alerts:
@@ -570,3 +570,22 @@ tests:
               runbook: docs/manual/node-replacement.md#refresh-on-a-schedule
           - { exp_labels: { job: keymend-undated, severity: warning }, exp_annotations: *unknown_age }
           - { exp_labels: { job: keymend-absent, severity: warning }, exp_annotations: *unknown_age }
+
+  # n1 is blank and has no links. n2 refuses a client from the 5th minute.
+  - interval: 1m
+    input_series:
+      - series: 'keymend_keys_by_holder_count{job="keymend", instance="n1", holders="1", minority="true"}'
+        values: 0x10
+      - series: 'keymend_state{job="keymend", instance="n1", state="awaiting_approval"}'
+        values: 1x10
+      - series: 'keymend_audit_exhausted_quotas{job="keymend", instance="n2"}'
+        values: 0x4 1x5
+    alert_rule_test:
+      - { alertname: KeymendNodesInMinority, eval_time: 5m, exp_alerts: [] }
+      - { alertname: KeymendAuditQuotaExhausted, eval_time: 4m, exp_alerts: [] }
+      - alertname: KeymendAuditQuotaExhausted
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { job: keymend, severity: critical, instance: n2 }
+            exp_annotations:
+              summary: "n2 refuses 1 clients, because its audit volume has too little free space."

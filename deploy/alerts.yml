@@ -108,7 +108,12 @@ groups:
           runbook: docs/manual/troubleshooting.md#a-node-is-down
 
       - alert: KeymendNodesInMinority
-        expr: count by (job) (sum by (job, instance) (keymend_keys_by_holder_count{minority="true"})) > 0
+        # A blank node has no links until its approval.
+        expr: >-
+          count by (job) (
+            sum by (job, instance) (keymend_keys_by_holder_count{minority="true"})
+            unless on (job, instance) keymend_state{state="awaiting_approval"} == 1
+          ) > 0
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -228,11 +233,20 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value }} days until its audit volume is full and it stops signing."
 
       - alert: KeymendAuditVolumeAlmostFull
-        expr: keymend_audit_remaining_days < 1
+        # The audit quota refuses a steady client once less than a day of its events fits.
+        expr: keymend_audit_remaining_days < 2
         for: 30m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} will fill its audit volume within a day, and then stop signing."
+          summary: "{{ $labels.instance }} has less than 2 days until its audit volume is full, and refuses its busiest client a day earlier."
+
+      - alert: KeymendAuditQuotaExhausted
+        # The counts of verified holders include such a node, since it signs for the other clients.
+        expr: keymend_audit_exhausted_quotas > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value }} clients, because its audit volume has too little free space."
 
       - alert: KeymendAuditArchiveFailing
         expr: increase(keymend_audit_archive_failures_total[10m]) > 0

@@ -42,7 +42,7 @@ pub async fn assess_signing_risk(
         |predicate: fn(&NodeStatus) -> bool| cluster_status.select_nodes(&linked, predicate);
     let uninformed = &members - &select_members(knows_its_keys);
     // A status is more recent than what the node's peers have heard from it.
-    let mut excluded = &members - &select_members(NodeStatus::can_sign);
+    let mut excluded = &members - &select_members(can_sign_for_all_clients);
     excluded.extend(node_ids);
     let filter = InspectFilter::AtRiskWithout(excluded.into_iter().collect());
     let inspected = select_members(can_be_inspected);
@@ -83,6 +83,16 @@ pub fn list_isolated_nodes(
         true => cluster_status.select_nodes(&unlinked, |status| !status.peers.is_empty()),
         false => BTreeSet::new(),
     }
+}
+
+/// A status does not name the clients that the audit quota refuses, so each of them can need the node.
+fn can_sign_for_all_clients(status: &NodeStatus) -> bool {
+    status.can_sign() && !is_refusing_clients(status)
+}
+
+/// Returns whether the audit quota makes a node refuse the signatures of a client.
+pub fn is_refusing_clients(status: &NodeStatus) -> bool {
+    status.exhausted_quota_count > usize::from(status.is_dealing_quota_exhausted)
 }
 
 /// A node with a wrong clock can refuse the expiry of the request.

@@ -327,6 +327,13 @@ async fn one_client_cannot_use_the_audit_space_of_another() {
         assert!(!is_reported || report["is_healthy"] == false, "{report}");
         is_reported && report["ready_count"] == 5
     });
+    // The signers that have refused the client count as down.
+    let is_serving = |node_id: &u32| {
+        workspace.run_json(&format!("node status {node_id}"))["exhausted_quota_count"] == 0
+    };
+    let node_ids: Vec<_> = (1..=5).filter(is_serving).chain(1..=2).take(2).collect();
+    let can_stop = format!("cluster can-stop {},{}", node_ids[0], node_ids[1]);
+    workspace.expect_error(1, &can_stop, "because of its audit quota");
     workspace.run_command("key create --scheme ed25519");
 }
 

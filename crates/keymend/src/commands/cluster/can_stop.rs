@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use keymend_admin::cluster_status::{ClusterStatus, get_live_node, get_live_nodes};
-use keymend_admin::risk::{Risk, assess_signing_risk};
+use keymend_admin::risk::{Risk, assess_signing_risk, is_refusing_clients};
 use keymend_protocol::NodeId;
 use serde_json::json;
 
@@ -36,6 +36,10 @@ pub async fn check_nodes(
                 "Node {node_id} has a planned stop, so it counts as stopped."
             ));
             node_ids.push(*node_id);
+        } else if is_refusing_clients(status) {
+            context.output.print_note(format_args!(
+                "Node {node_id} refuses a client because of its audit quota, so it counts as down."
+            ));
         }
     }
     node_ids.sort_unstable();
