@@ -148,7 +148,8 @@ pub fn salvage_shares(
     report.has_set_file_aside = store.may_have_unloaded_records() && !salvaged_keys.is_empty();
     // V1: the version of a replaced share can be the only one that has 3.
     if report.has_set_file_aside || replaces_shares {
-        let entries = entries.iter().filter(|(_, entry)| !entry.is_empty());
+        let entries = (entries.iter())
+            .filter(|(_, entry)| !entry.is_empty() || entry.erasure_certificate.is_some());
         store
             .rewrite_file(&directory, entries.map(|(key_id, entry)| (key_id.0, entry.encode())))?;
         return Ok(report);

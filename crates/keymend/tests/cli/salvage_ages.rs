@@ -20,16 +20,44 @@ async fn salvage_newer_version(
     replaces_share: bool,
 ) -> (LocalCluster, KeyId) {
     let (cluster, key_id) = start_populated_cluster(workspace).await;
+    refresh_and_salvage_key(workspace, &cluster, &key_id, replaces_share).await;
+    (cluster, key_id.parse().unwrap())
+}
+
+async fn refresh_and_salvage_key(
+    workspace: &Workspace,
+    cluster: &LocalCluster,
+    key_id: &str,
+    replaces_share: bool,
+) {
     wait_until("the creations have settled", || {
         workspace.run_json("node status 1").to_string().contains(r#""unsettled":0"#)
     });
-    back_up_and_refresh_key(workspace, &cluster, &key_id).await;
+    back_up_and_refresh_key(workspace, cluster, key_id).await;
     for (source, target) in [("node-1/data/shares", "newer"), ("backup", "node-1/data/shares")] {
         fs::rename(workspace.get_path(source), workspace.get_path(target)).unwrap();
     }
     let option = if replaces_share { format!("--replace {key_id}") } else { String::new() };
     workspace.run_command(&format!("{SALVAGE} newer {option}"));
-    (cluster, key_id.parse().unwrap())
+}
+
+/// T7
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_that_rewrites_the_share_file_keeps_an_erasure_certificate() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_populated_cluster(&workspace).await;
+    let erased_id = workspace.create_keys("").remove(0);
+    workspace.destroy_keys(&erased_id);
+    let erased_id: KeyId = erased_id.parse().unwrap();
+    let key_count = workspace.run_command("key list --json").lines().count();
+    wait_until("node 1 has erased its share", || {
+        let status = workspace.run_json("node status 1");
+        status["keys"]["held"] == key_count && !status["waits"].to_string().contains("erasure")
+    });
+    refresh_and_salvage_key(&workspace, &cluster, &key_id, true).await;
+    let entries = read_entries(&cluster, 1).1;
+    let entry = entries.iter().find(|(key, _)| *key == erased_id.0);
+    assert!(entry.is_some_and(|(_, entry)| entry.erasure_certificate.is_some()));
 }
 
 /// Returns whether each version on node 1 is a refresh, in ascending order.
