@@ -470,6 +470,7 @@ impl Node {
     /// S7: the stored state lacked these `changes` of the cluster file. A driver calls this before any input.
     pub fn record_file_changes(&mut self, changes: &[SignedChange]) {
         self.context.record_file_changes(changes);
+        crate::transfer::Transfers::report_loaded_recovery_set(&mut self.context, changes);
     }
 
     /// T3: the cluster state of [`Self::new`] may not be durable. Until a write succeeds, the node

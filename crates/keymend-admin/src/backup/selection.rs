@@ -43,6 +43,8 @@ struct SelectedKey {
     restrictions: Vec<Restriction>,
     /// Whether its name, and so its ID, depends on another key.
     is_renamed: bool,
+    /// Whether the hold of an earlier plan stays, so that this plan cannot enable the key.
+    keeps_hold: bool,
 }
 
 /// The archived restrictions of keys that are not in the plan.
@@ -165,19 +167,21 @@ impl Selection {
             let has_arrived = !is_held
                 && (inventory.key_ids.contains(&key_id)
                     || inventory.unresolved_ids.contains(&key_id));
-            if let Some(mut reason) = hidden.find_reason(descriptor.namespace, has_arrived) {
-                // Lost held keys with restrictions block each other until one hold ends.
-                if inventory.unresolved_ids.contains(&key_id)
+            let mut keeps_hold = false;
+            if let Some(reason) = hidden.find_reason(descriptor.namespace, has_arrived) {
+                // Lost held keys with restrictions hide their public keys from each other. One that
+                // returns under its hold shows its public key, and can sign no more than before.
+                keeps_hold = inventory.unresolved_ids.contains(&key_id)
                     && !index.list_for_keys([key_id]).is_empty()
-                    && hidden.find_reason(descriptor.namespace, true).is_none()
-                {
-                    reason += &format!(
-                        "; or, if no lost restricted key has this public key, run `keymend key \
-                         enable {key_id} --allow-unconfirmed` and repeat this command"
-                    );
+                    && hidden.find_reason(descriptor.namespace, true).is_none();
+                if !keeps_hold {
+                    omissions.push(format!("{}: {reason}", name()));
+                    continue;
                 }
-                omissions.push(format!("{}: {reason}", name()));
-                continue;
+                warnings.push(format!(
+                    "{} returns disabled, and only a later plan enables it: {reason}",
+                    name()
+                ));
             }
             if let Some(other) = equivalents.iter().find(|other| is_destroyed(&other.key_id)) {
                 warnings.push(format!(
@@ -193,7 +197,7 @@ impl Selection {
                 duplicates.entry(key_id).or_default().insert(other, namespace);
             }
             restrictions.extend(index.list_for_keys(other_ids));
-            let entry = SelectedKey { entry, is_renamed, restrictions: Vec::new() };
+            let entry = SelectedKey { entry, is_renamed, keeps_hold, restrictions: Vec::new() };
             selected.entry(key_id).or_insert(entry).restrictions.extend(restrictions);
         }
         // The restrictions of this plan's own change are not new to its other keys.
@@ -201,6 +205,14 @@ impl Selection {
             others.retain(|other, _| !selected.contains_key(other));
             !others.is_empty()
         });
+        let is_known = |key_id: &&KeyId| {
+            is_own_cluster
+                || inventory.key_ids.contains(key_id)
+                || inventory.unresolved_ids.contains(key_id)
+        };
+        selection
+            .records
+            .extend(state.propose_returning_keys(selected.keys().filter(is_known).count()));
         let mut carryover = Carryover::new(state, &holds);
         arrived.retain(|(key_id, _), _| !selected.contains_key(key_id));
         destroyed.retain(|(key_id, _), _| !target_ids.contains(key_id));
@@ -288,7 +300,7 @@ impl Selection {
         let (mut stopped_key_ids, mut namespaces) = (Vec::new(), BTreeSet::new());
         let (mut avoidable_count, mut missing_freezes) = (0, BTreeSet::new());
         let mut renamed_ids = Vec::new();
-        for SelectedKey { entry, restrictions, is_renamed, .. } in keys {
+        for SelectedKey { entry, restrictions, is_renamed, keeps_hold } in keys {
             let (key_id, namespace) = (entry.key_id, entry.descriptor.namespace);
             let find_freeze = |source| carryover.find_missing_freeze((key_id, namespace), source);
             missing_freezes.extend(restrictions.iter().filter_map(find_freeze));
@@ -296,7 +308,7 @@ impl Selection {
             let (can_sign, is_held) =
                 (state.can_key_sign(&key_id, namespace), holds.contains(&key_id));
             let has_status = state.get_key_statuses().contains_key(&key_id);
-            let awaits_enabling = !added.is_stopped && (can_sign || is_held);
+            let awaits_enabling = !added.is_stopped && !keeps_hold && (can_sign || is_held);
             if awaits_enabling {
                 self.records.push(state.propose_restore_hold(key_id));
                 avoidable_count += usize::from(can_sign);

@@ -112,8 +112,12 @@ pub(super) fn find_recovery_set_problem(
         .collect();
     let mut custodians = set.custodians.iter();
     let key = custodians.find(|key| !key.is_valid() || used_keys.contains(&key.encryption_key))?;
-    let reason = format!(
-        "the recovery key {key} is invalid, or belongs to an earlier set; generate a new one"
-    );
+    let is_current = state.get_recovery_set().is_some_and(|set| set.custodians.contains(key));
+    let problem = match key.is_valid() {
+        false => "is invalid",
+        true if is_current => "belongs to the current set, whose terms cannot change",
+        true => "belongs to an earlier set",
+    };
+    let reason = format!("the recovery key {key} {problem}; generate a new one");
     Some(Refusal::InvalidRecoverySet { reason })
 }

@@ -226,6 +226,9 @@ fn describe_annotation(annotation: &Annotation) -> String {
             "Record the hash {} of the public key of key {key_id}, for the approvers of later imports.",
             const_hex::encode(hash)
         ),
+        Annotation::ReturningKeys { key_count } => {
+            format!("Record that the cluster has had {key_count} keys of this restore before.")
+        }
     }
 }
 

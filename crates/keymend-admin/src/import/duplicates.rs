@@ -178,10 +178,7 @@ impl<'a> EarlierImports<'a> {
 /// Returns whether every approved key has arrived. Only an import brings an imported key, so their
 /// number then reaches the sum of all imports.
 fn has_all_keys(state: &ClusterState, inventory: &Inventory) -> bool {
-    let sizes: BTreeSet<_> =
-        state.get_imports().values().map(|import| (import.key_root, import.key_count)).collect();
-    let approved_count = sizes.iter().fold(0, |sum, (_, count)| count.saturating_add(sum));
     let destroyed_ids = (state.list_public_key_hashes().map(|(_, key_id)| key_id))
         .filter(|key_id| state.get_key_status(key_id) == KeyStatus::Destroyed);
-    inventory.count_imported_keys(destroyed_ids) >= approved_count
+    inventory.count_imported_keys(destroyed_ids) >= state.count_approved_keys()
 }

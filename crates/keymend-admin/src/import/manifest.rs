@@ -68,8 +68,17 @@ fn parse_row(
     let child_path = row.parse_optional("child_path", parse_derivation_path)?;
     let child_key = row.parse_optional("child_public_key", |text| parse_point(scheme, text))?;
     match (&child_path, child_key, &chain_code) {
+        // A chain code of SLIP-10 would give the key other children than it had.
+        (None, None, Some(_)) if scheme == Scheme::Ed25519 => bail!(
+            "the chain_code of an ed25519 key needs child_path and child_public_key. Unless the key \
+             comes from a keymend cluster, import each derived key as a row of its own"
+        ),
         (None, None, _) => {}
         (Some(path), Some((expected, is_x_only)), Some(chain_code)) => {
+            ensure!(
+                scheme != Scheme::Ed25519 || !path.is_empty(),
+                "child_path must name a child, since the key itself does not depend on chain_code"
+            );
             let child = derive_target(scheme, &public_key, chain_code, path, &Tweak::None)?;
             let start = usize::from(is_x_only);
             ensure!(
@@ -107,8 +116,8 @@ fn parse_key_columns(
     let chain_code = row.parse_optional("chain_code", parse_hex_array)?;
     let xpub = row.parse_optional("xpub", |text| parse_xpub(scheme, text))?;
     ensure!(
-        scheme != Scheme::Ed25519 || (xpub.is_none() && chain_code.is_none()),
-        "an ed25519 key has no xpub and no chain_code; import each derived key as a row of its own"
+        scheme != Scheme::Ed25519 || xpub.is_none(),
+        "an ed25519 key has no xpub; import each derived key as a row of its own"
     );
     match (public_key, chain_code, xpub) {
         (None, None, Some((point, chain_code, position))) => {

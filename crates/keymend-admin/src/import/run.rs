@@ -1,27 +1,26 @@
 //! Sends the dealings of an import or a restore to the holders.
 
-use std::collections::BTreeMap;
-use std::fmt::Display;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use keymend_api::WriteMode;
 use keymend_client::Client;
-use keymend_crypto::Scheme;
-use keymend_types::KeyId;
+use keymend_crypto::{Scheme, THRESHOLD};
 use keymend_types::api::{Payload, SignArguments};
 use keymend_types::cluster::KeyStatus;
 use keymend_types::encoding::hash_parts;
 use keymend_types::transfer::{
     ImportArguments, ImportEntry, ImportKeys, SourceDealing, build_key_tree,
 };
+use keymend_types::{KeyId, NodeId};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use super::plan::{DealingFile, KeyDealing, Plan, describe_entry, hash_recipients};
 use super::progress::{find_silent_voters, update_progress};
 use super::rounds::execute_in_rounds;
-use super::session::{collect_import_keys, erase_import_keys};
+use super::session::{collect_import_keys, erase_import_keys, wait_for_lost_import_key};
 use super::source::check_parity;
 use crate::cluster_status::ClusterStatus;
 use crate::{Error as AdminError, Observer, Outcome};
@@ -84,15 +83,33 @@ pub async fn run_import(
 ) -> Result<Outcome<RunReport>> {
     let mut plan = Plan::load(plan_path)?;
     ClusterStatus::fetch_status(client).await;
-    let problems = update_progress(observer, client, &mut plan).await?;
-    let failures = KeyFailure::list_failures(&plan, &problems);
-    let mut report = RunReport { key_count: plan.entries.len(), failures, ..RunReport::default() };
-    let approval = plan.check_approval(&client.get_cluster_state());
-    let is_approved = approval.is_ok();
-    if plan.list_unfinished_entries().count() > problems.len() {
-        approval?;
-        import_keys(client, &mut plan, dealing_paths, &problems, &mut report, observer).await?;
+    let mut problems = update_progress(observer, client, &mut plan).await?;
+    let unfinished_offsets: Vec<_> =
+        (0..plan.entries.len()).filter(|offset| !plan.details[*offset].is_finished).collect();
+    let is_approved = plan.check_approval(&client.get_cluster_state()).is_ok();
+    let (mut failures, mut restarted_ids) = (Vec::new(), BTreeSet::new());
+    while plan.list_unfinished_entries().count() > problems.len() {
+        plan.check_approval(&client.get_cluster_state())?;
+        let pass =
+            import_keys(client, &mut plan, dealing_paths, &problems, &restarted_ids, observer);
+        let node_id = match pass.await? {
+            PassResult::Finished(pass_failures) => {
+                failures = pass_failures;
+                break;
+            }
+            PassResult::LostImportKey(node_id) => node_id,
+        };
+        restarted_ids.insert(node_id);
+        observer.report_warning(&format!(
+            "node_id {node_id} has lost its import key, so its unfinished keys need new dealings"
+        ));
+        problems = update_progress(observer, client, &mut plan).await?;
     }
+    failures.splice(..0, KeyFailure::list_failures(&plan, &problems));
+    let imported_count =
+        unfinished_offsets.into_iter().filter(|offset| plan.details[*offset].is_finished).count();
+    let key_count = plan.entries.len();
+    let mut report = RunReport { key_count, imported_count, failures, ..RunReport::default() };
     let mut saving = Ok(());
     if plan.import.is_restore {
         // `restore enable` reads which keys have arrived.
@@ -123,15 +140,23 @@ pub async fn run_import(
     Ok(Outcome { result: check_report(), report })
 }
 
+/// How a pass over the unfinished keys has ended.
+enum PassResult {
+    Finished(Vec<KeyFailure>),
+    /// The SDK would repeat this holder's requests until their timeouts, ahead of all other keys.
+    LostImportKey(NodeId),
+}
+
 /// Imports each unfinished key without one of `problems` whose dealings fit its public key.
+/// The nodes in `restarted_ids` cannot end the pass again.
 async fn import_keys(
     client: &Client,
     plan: &mut Plan,
     dealing_paths: &[PathBuf],
     problems: &BTreeMap<usize, String>,
-    report: &mut RunReport,
+    restarted_ids: &BTreeSet<NodeId>,
     observer: &dyn Observer,
-) -> Result<()> {
+) -> Result<PassResult> {
     let (import_keys, _) = collect_import_keys(client, &plan.import).await?;
     let state = client.get_cluster_state();
     let recipients = ImportKeys::verify_keys(&state, &plan.import, &import_keys)?;
@@ -146,6 +171,11 @@ async fn import_keys(
         recipients.select_recipients(&entry.key_id)?;
         let dealings = (dealings.get(&entry.key_id).cloned())
             .context("no file has a dealing for the present import keys of its holders")?;
+        ensure!(
+            !plan.import.is_restore || dealings.len() >= THRESHOLD,
+            "a restore needs the dealing files of {THRESHOLD} custodians, but got {}",
+            dealings.len()
+        );
         let arguments =
             ImportArguments { import_id, entry, proof: tree.build_proof(offset), dealings };
         arguments.verify_public_key()?;
@@ -159,36 +189,44 @@ async fn import_keys(
     let offsets: Vec<_> = (0..plan.entries.len())
         .filter(|offset| !plan.details[*offset].is_finished && !problems.contains_key(offset))
         .collect();
-    let (progress, mut imported_offsets) =
-        (observer.start_stage("importing", Some(offsets.len())), Vec::new());
-    let add_failure = |report: &mut RunReport, offset: usize, problem: &dyn Display| {
-        report.failures.push(KeyFailure::new(&plan.entries[offset], problem));
-    };
-    for chunk in offsets.chunks(BATCH_SIZE) {
-        let (mut sent_offsets, mut batch) = (Vec::new(), Vec::new());
-        for (&offset, result) in
-            chunk.iter().zip(chunk.par_iter().copied().map(build_arguments).collect::<Vec<_>>())
-        {
-            match result {
-                Ok(arguments) => {
-                    sent_offsets.push(offset);
-                    batch.push(arguments);
+    let progress = observer.start_stage("importing", Some(offsets.len()));
+    let send_dealings = async {
+        let (mut imported_offsets, mut failures) = (Vec::new(), Vec::new());
+        for chunk in offsets.chunks(BATCH_SIZE) {
+            let (mut sent_offsets, mut batch) = (Vec::new(), Vec::new());
+            for (&offset, result) in
+                chunk.iter().zip(chunk.par_iter().copied().map(build_arguments).collect::<Vec<_>>())
+            {
+                match result {
+                    Ok(arguments) => {
+                        sent_offsets.push(offset);
+                        batch.push(arguments);
+                    }
+                    Err(error) => failures.push(KeyFailure::new(&plan.entries[offset], error)),
                 }
-                Err(error) => add_failure(report, offset, &error),
             }
-        }
-        let results = execute_in_rounds(batch, async |batch| client.import_keys(batch).await).await;
-        for (offset, result) in sent_offsets.into_iter().zip(results) {
-            match result {
-                Ok(_) => imported_offsets.push(offset),
-                Err(error) => add_failure(report, offset, &error),
+            let results =
+                execute_in_rounds(batch, async |batch| client.import_keys(batch).await).await;
+            for (offset, result) in sent_offsets.into_iter().zip(results) {
+                match result {
+                    Ok(_) => imported_offsets.push(offset),
+                    Err(error) => failures.push(KeyFailure::new(&plan.entries[offset], error)),
+                }
             }
+            progress(chunk.len());
         }
-        progress(chunk.len());
-    }
-    report.imported_count = imported_offsets.len();
+        (imported_offsets, failures)
+    };
+    let watched_keys = import_keys.iter().filter(|key| !restarted_ids.contains(&key.node_id));
+    let (imported_offsets, failures) = tokio::select! {
+        biased;
+        result = send_dealings => result,
+        node_id = wait_for_lost_import_key(client, &plan.import, watched_keys.collect()) => {
+            return Ok(PassResult::LostImportKey(node_id));
+        }
+    };
     imported_offsets.into_iter().for_each(|offset| plan.details[offset].is_finished = true);
-    Ok(())
+    Ok(PassResult::Finished(failures))
 }
 
 /// Skips the dealings for import keys that their holders no longer have.

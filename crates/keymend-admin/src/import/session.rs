@@ -9,12 +9,15 @@ use keymend_types::transfer::{Import, ImportKeys, SignedImportKey, TransferOutpu
 use keymend_types::{ImportId, Namespace, NodeId};
 use serde::Serialize;
 use std::path::Path;
+use std::time::Duration;
 
 use super::plan::Plan;
 use super::progress::{find_silent_voters, update_progress};
 use super::run::KeyFailure;
 use crate::text::format_list;
 use crate::{Error as AdminError, Observer, Outcome};
+
+const IMPORT_KEY_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The answers of all nodes to one step.
 #[derive(Default)]
@@ -63,6 +66,27 @@ pub async fn collect_import_keys(
         _ => None,
     });
     Ok((keys.collect(), answers.failures))
+}
+
+/// Returns the first node that shows another import key than in `expected_keys`, as after its restart.
+pub async fn wait_for_lost_import_key(
+    client: &Client,
+    import: &Import,
+    expected_keys: Vec<&SignedImportKey>,
+) -> NodeId {
+    let is_replacement = |key: &&SignedImportKey| {
+        (expected_keys.iter()).any(|expected| {
+            expected.node_id == key.node_id && expected.public_key != key.public_key
+        })
+    };
+    loop {
+        tokio::time::sleep(IMPORT_KEY_POLL_INTERVAL).await;
+        if let Ok((keys, _)) = collect_import_keys(client, import).await
+            && let Some(key) = keys.iter().find(is_replacement)
+        {
+            return key.node_id;
+        }
+    }
 }
 
 /// Fails unless every node confirms that it has no import key.

@@ -166,6 +166,14 @@ impl Session {
         }
         self.report_missing_commit(&delivery);
         report.delivery = Some(delivery);
+        let save_result = save_result.map_err(|error| match self.cluster_status {
+            Some(_) => Error::Incomplete(format!(
+                "the nodes have the change, but the cluster file lacks it: {}. Remove the cause, and \
+                 run `keymend cluster sync`",
+                format_error(&error)
+            )),
+            None => error,
+        });
         match acceptance_result
             .and(effect_result)
             .and(save_result)

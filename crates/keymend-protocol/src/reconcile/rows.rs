@@ -84,9 +84,20 @@ impl Reconciler {
     pub(crate) fn check_row(&mut self, context: &mut Context, row: Row) {
         let key_id = row.key_id;
         let entry = context.keys.get_entry(&key_id).cloned().unwrap_or_default();
+        if !is_row_relevant(context, &row, &entry) {
+            // R6: a former holder takes no part in a restore, so only the row shows that the loss has ended.
+            if let Some(task) = self.tasks.get(&key_id)
+                && task.state == KeyState::Unrecoverable
+                && task.phase.is_waiting()
+                && task.row < Some(row)
+                && task.records.keys().all(|version| row.is_above(*version))
+            {
+                self.enqueue_task(context, key_id, Lane::Retry);
+            }
+            return;
+        }
         // A destroyed key's status reserves its seed, and no request needs its shares.
         if entry.get_floor().is_some_and(|floor| !row.is_above(floor))
-            || !is_row_relevant(context, &row, &entry)
             || context.is_key_destroyed(&key_id)
             || self.suspensions.find_key(&key_id).is_some_and(|key| !row.is_above(key.version))
         {

@@ -6,6 +6,7 @@ use super::{
 };
 use crate::api::{ErrorCode, NodeState, Operation, Request, RequestError};
 use crate::audit_budget::Cause;
+use crate::cluster::{Record, SignedChange};
 use crate::entropy::Purpose;
 use crate::policy::check_export_freezes;
 use crate::release_guard::ReleasePurpose;
@@ -13,6 +14,9 @@ use crate::route::Requester;
 use crate::{
     Alarm, AuditEvent, Context, Instant, KeyId, Namespace, NodeId, RecordDigest, RecoverySetId,
 };
+
+/// The time for which an alarm fails `cluster status --check` and raises an alert.
+const RECENT_SET_MS: u64 = 600_000;
 
 /// How long this node has had the current recovery set.
 pub(super) struct WaitingPeriod {
@@ -41,11 +45,38 @@ impl Transfers {
         let period = WaitingPeriod::start_period(context);
         if get_id(&period) != get_id(&self.waiting_period) {
             // Otherwise every replacement of a disk would repeat the alarm.
-            let is_serving = context.state == NodeState::Serving;
-            if let Some(recovery_set) = get_id(&period).filter(|_| is_serving) {
+            let is_news = self.was_approved_at_start || context.state == NodeState::Serving;
+            if let Some(recovery_set) = get_id(&period).filter(|_| is_news) {
                 context.raise_alarm(Alarm::RecoverySetApproved { recovery_set });
             }
             self.waiting_period = period;
+        }
+    }
+
+    /// At the start: raises the alarm for a set that only `file_changes` have, or that is so recent that
+    /// the restart can have hidden the alarm of the earlier process from the monitoring.
+    pub(crate) fn report_loaded_recovery_set(context: &mut Context, file_changes: &[SignedChange]) {
+        let cluster = &context.cluster;
+        let Some(set) = cluster.get_recovery_set() else { return };
+        let is_genesis =
+            |signed: &SignedChange| signed.compute_digest().0 == cluster.get_cluster_id().0;
+        let is_recent = |signed: &&SignedChange| {
+            signed.submission.as_ref().is_some_and(|submission| {
+                submission.submitted_at_ms.abs_diff(context.time.unix_ms) < RECENT_SET_MS
+            })
+        };
+        let record = Record::RecoverySet(set.clone());
+        let has_set = |signed: &SignedChange| {
+            signed.parse_body().is_ok_and(|change| change.get_records().contains(&record))
+        };
+        // A node without a stored state takes every change from its file.
+        if !file_changes.iter().any(is_genesis)
+            && file_changes
+                .iter()
+                .chain(cluster.get_changes().values().filter(is_recent))
+                .any(has_set)
+        {
+            context.raise_alarm(Alarm::RecoverySetApproved { recovery_set: set.compute_id() });
         }
     }
 

@@ -24,6 +24,7 @@ pub(crate) struct Transfers {
     /// I2: these exist nowhere else.
     import_keys: BTreeMap<ImportId, Arc<DecryptionKey>>,
     waiting_period: Option<WaitingPeriod>,
+    was_approved_at_start: bool,
     job_count: usize,
 }
 
@@ -42,7 +43,11 @@ impl From<TransferResult> for JobResult {
 
 impl Transfers {
     pub(crate) fn new(context: &Context) -> Self {
+        let incarnation = context.cluster.get_current_incarnation(context.id);
         Self {
+            was_approved_at_start: incarnation.is_some_and(|(approved, _)| {
+                approved.public_key == context.identity.get_public_key()
+            }),
             import_keys: BTreeMap::new(),
             waiting_period: WaitingPeriod::start_period(context),
             job_count: 0,

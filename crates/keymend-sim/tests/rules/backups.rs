@@ -15,6 +15,7 @@ use keymend_protocol::{Alarm, AuditEvent, KeyId, Limits, NodeId, RecoverySetId};
 use keymend_sim::{AuditTiming, Cluster, ClusterOptions, KeySource};
 
 use crate::imports::{enroll_client, import_key, is_prepared, open_and_deal, wait_until_recovered};
+use crate::moves::set_move_rate;
 use crate::names::{build_creation, build_read, create_named_key, execute_operation};
 use crate::retirement::{can_retire, lose_new_holders};
 use crate::support::*;
@@ -300,6 +301,37 @@ fn restore_of_a_key_that_is_lost_during_its_move_permits_the_retirement() {
     let arguments = open_and_deal(&mut cluster, &source);
     import_key(&mut cluster, &arguments).unwrap();
     cluster.wait_until("nothing blocks the retirement", can_retire);
+}
+
+/// R6, X3: a former holder takes no part in the restore.
+#[test]
+fn former_holders_stop_reporting_a_restored_key_at_once() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    let mut source = prepare_restore(&mut cluster, &key);
+    set_move_rate(&mut cluster, 1, 0);
+    let added = [(); 7].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &[]);
+    cluster.run_for(20 * SECOND);
+    holders.iter().for_each(|holder| cluster.destroy_node(*holder));
+    holders.iter().for_each(|holder| cluster.replace_node(*holder));
+    cluster.run_for(60 * SECOND);
+    let count_reports = |cluster: &Cluster| {
+        let is_lost =
+            |id: &&NodeId| get_key_state(cluster, **id, key_id) == KeyState::Unrecoverable;
+        holders.iter().filter(is_lost).count()
+    };
+    assert_eq!(count_reports(&cluster), 5);
+    cluster.change_layout(&[], &[]);
+    let state = cluster.get_cluster_state();
+    let newest = state.get_newest_layout().unwrap();
+    assert!(holders.iter().any(|holder| !newest.is_holder(key_id.get_seed(), *holder)));
+    source.import.layout = newest.get_id();
+    cluster.set_key_status(key_id, KeyStatus::Disabled);
+    cluster.approve_import(&source);
+    let arguments = open_and_deal(&mut cluster, &source);
+    import_key(&mut cluster, &arguments).unwrap();
+    cluster.run_for(3 * SECOND);
+    assert_eq!(count_reports(&cluster), 0);
 }
 
 /// X3, P9, V7

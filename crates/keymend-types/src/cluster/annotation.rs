@@ -1,7 +1,10 @@
 //! What a change states for the checks of submitters. Nodes store it, and do not act on it.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
+use super::body::RETURNING_KEYS_VERSION;
 use super::{ClusterState, Record};
 use crate::encoding::{hash_value, hex_array};
 use crate::{ImportId, KeyId, Seed};
@@ -27,6 +30,11 @@ pub enum Annotation {
         /// The result of `KeyDescriptor::hash_public_key`.
         #[serde(with = "hex_array")]
         hash: [u8; 16],
+    },
+    /// I3: the restore of this change has keys that the cluster has had before.
+    ReturningKeys {
+        /// The number of these keys.
+        key_count: usize,
     },
 }
 
@@ -70,6 +78,34 @@ impl ClusterState {
             }
             _ => None,
         })
+    }
+
+    /// Returns the annotation of a restore with `key_count` returning keys, if the cluster version permits it.
+    pub fn propose_returning_keys(&self, key_count: usize) -> Option<Record> {
+        let min_version = RETURNING_KEYS_VERSION.parse().expect("the constant is a version");
+        (key_count > 0 && self.get_cluster_version() >= min_version)
+            .then_some(Record::Annotation(Annotation::ReturningKeys { key_count }))
+    }
+
+    /// I3: returns an upper bound of the number of keys that imports and restores can add to the cluster.
+    pub fn count_approved_keys(&self) -> usize {
+        let returning_counts: BTreeMap<_, _> = (self.list_change_records())
+            .filter_map(|records| {
+                let key_count = records.iter().find_map(|record| match record {
+                    Record::Annotation(Annotation::ReturningKeys { key_count }) => Some(*key_count),
+                    _ => None,
+                })?;
+                Some((records.iter().find_map(get_import_id)?, key_count))
+            })
+            .collect();
+        let mut new_counts = BTreeMap::<_, usize>::new();
+        for (import_id, import) in self.get_imports() {
+            let returning_count = returning_counts.get(import_id).filter(|_| import.is_restore);
+            let new_count = new_counts.entry((import.key_root, import.key_count)).or_default();
+            *new_count =
+                import.key_count.saturating_sub(*returning_count.unwrap_or(&0)).max(*new_count);
+        }
+        new_counts.into_values().fold(0, usize::saturating_add)
     }
 
     fn list_change_records(&self) -> impl Iterator<Item = Vec<Record>> {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{Change, ChangeError, Grant, KeyStatus, Permission, Record, SignedChange};
+use super::{Annotation, Change, ChangeError, Grant, KeyStatus, Permission, Record, SignedChange};
 use crate::encoding::decode_json_strictly;
 use crate::{ChangeDigest, VERSION, Version};
 
@@ -21,6 +21,8 @@ const CARRIED_RESTRICTION_VERSION: &str = "0.2.0-alpha.3";
 const LOG_VERSION: &str = "0.2.0-alpha.4";
 /// The first release that knows annotations and the cancellation of imports.
 const ANNOTATION_VERSION: &str = "0.2.0-alpha.4";
+/// The first release that knows [`Annotation::ReturningKeys`].
+pub(super) const RETURNING_KEYS_VERSION: &str = "0.2.0-alpha.5";
 /// The first release that places keys by the weights of cells.
 const CELL_WEIGHT_VERSION: &str = "0.2.0-alpha.4";
 
@@ -103,6 +105,7 @@ impl Record {
             Self::CarriedRestriction(_) => Some(CARRIED_RESTRICTION_VERSION),
             Self::Layout(layout) if layout.has_weights() => Some(CELL_WEIGHT_VERSION),
             Self::OverrideLock(_) | Self::ClusterVersion(_) => Some(LOG_VERSION),
+            Self::Annotation(Annotation::ReturningKeys { .. }) => Some(RETURNING_KEYS_VERSION),
             Self::Annotation(_) | Self::CancelImport(_) => Some(ANNOTATION_VERSION),
             Self::Import(_) | Self::RecoverySet(_) => Some(TRANSFER_VERSION),
             Self::Client(client) => {

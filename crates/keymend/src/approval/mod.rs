@@ -160,6 +160,14 @@ impl ApprovalArguments {
         self.apply_change(context, &session, session.build_change(records)).await
     }
 
+    /// Ends a repeated command whose change the state has. After an interruption, the nodes may lack it.
+    pub async fn complete_earlier_change(&self, session: &Session) -> Result<()> {
+        if !self.offline && !self.dry_run && !self.is_proposal() {
+            session.sync_nodes(&[] as &[PrivateKey]).await.1?;
+        }
+        Ok(())
+    }
+
     /// Lets the proposal expire after `max_lifetime` at the latest.
     pub fn limit_lifetime(&mut self, max_lifetime: Duration) {
         self.expires_in =

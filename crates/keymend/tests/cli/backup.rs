@@ -60,10 +60,42 @@ async fn backup_needs_five_new_recovery_keys_and_their_waiting_period() {
     let mistyped = [&last_key[..64], &repeated[64..128], &last_key[128..]].concat();
     workspace.expect_error(2, &format!("{four_keys} --custodian {mistyped}"), "backup keygen");
     assert!(workspace.run_command(&arguments).contains("IS every exported key"));
+    assert!(workspace.run_command(&arguments).contains("already enabled"));
+    workspace.expect_error(
+        1,
+        &format!("{arguments} --namespace hot"),
+        "belongs to the current set",
+    );
     workspace.expect_error(3, "backup export --archive archive", "waiting period ends at");
     workspace.run_command(&format!("backup disable {APPROVAL}"));
     workspace.expect_error(1, "backup export --archive archive", "backup is off");
     workspace.expect_error(1, &arguments, "belongs to an earlier set");
+}
+
+/// X1: node 1 restarts just after its alarm, node 4 learns the set from its cluster file, and node 5
+/// from its peers.
+#[tokio::test(flavor = "multi_thread")]
+async fn restarted_nodes_raise_the_alarm_for_a_new_recovery_set() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.write_file("operator.json", workspace.read_file("cluster.json"));
+    for node_id in [4, 5] {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    let enabling = workspace.prepare_recovery_set() + " --cluster operator.json";
+    workspace.run_with_code(4, &enabling);
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    for node_id in [1, 5, 4] {
+        if node_id == 4 {
+            workspace.write_file("cluster.json", workspace.read_file("operator.json"));
+        }
+        cluster.restart_node(NodeId(node_id)).await.unwrap();
+        wait_until(&format!("node {node_id} has the alarm"), || {
+            let status = format!("node status {node_id} --json --cluster operator.json");
+            let output = workspace.build_command(&status).output().unwrap();
+            String::from_utf8_lossy(&output.stdout).contains("recovery_set_approved")
+        });
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -171,7 +203,9 @@ async fn new_cluster_gets_no_destroyed_key_and_keeps_a_disabled_one_disabled() {
     old.expect_error(1, &proposal, "lists every archived key");
     new.expect_error(1, &proposal, "confirm that with --from-cluster");
     new.deal_archive(old.get_directory());
-    new.expect_error(4, "backup restore run --plan plan 1 2", "2 keys have failed");
+    let (report, message) = new.run_with_code(4, "backup restore run --plan plan 1 2");
+    assert!(message.contains("2 keys have failed"), "{message}");
+    assert!(report.contains("needs the dealing files of 3 custodians"), "{report}");
     assert_eq!(new.run_json("backup restore run --plan plan 1 2 5")["disabled_count"], 2);
     new.run_with_code(1, "sign default/enabled --message 00");
     new.run_command(&format!("backup restore enable --plan plan {APPROVAL}"));

@@ -1,13 +1,16 @@
 //! Every source format, bad input, and the resumption of an import.
 
+use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use bitcoin::bip32::{DerivationPath, Xpriv, Xpub};
 use bitcoin::secp256k1::Secp256k1;
 use frost_ed25519::keys::{KeyPackage, SigningShare};
 use k256::Scalar;
 use keymend_api::ClusterFile;
+use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Annotation, Record, SignedChange};
 use serde_json::Value;
@@ -32,10 +35,10 @@ impl Workspace {
     pub fn prepare_proposal(&self, manifest: &str) -> String {
         self.write_file("manifest.csv", manifest);
         let dealers = [1, 2].map(|number| {
-            let _ = std::fs::remove_file(self.get_path(&format!("dealer-{number}.key")));
+            let _ = fs::remove_file(self.get_path(&format!("dealer-{number}.key")));
             self.run_command(&format!("import keygen dealer-{number}.key"))
         });
-        let _ = std::fs::remove_file(self.get_path("plan"));
+        let _ = fs::remove_file(self.get_path("plan"));
         format!("import propose manifest.csv --plan plan --dealer {}", dealers.join(" --dealer "))
     }
 
@@ -185,6 +188,65 @@ async fn wrong_share_or_restarted_holder_fails_only_its_own_keys() {
     assert_eq!([&report["imported_count"], &report["signed_count"]], [1, 60]);
 }
 
+/// `import run` reads the dealings from a FIFO, after it has collected the import keys.
+#[tokio::test(flavor = "multi_thread")]
+async fn run_stops_sending_the_keys_of_a_holder_that_restarts_meanwhile() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.open_import(&format!("scheme,public_key\n{ECDSA},{}", compute_point(7)));
+    let shares = format!("private_key\n{}", format_scalar(7));
+    workspace.run_command(&workspace.prepare_dealing(1, "private-key", &shares, "dealings"));
+    let [path, fifo_path] = ["dealings", "fifo"].map(|name| workspace.get_path(name));
+    assert!(Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    let mut command = workspace.build_command("import run --plan plan fifo --timeout 1m");
+    let process = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut fifo = File::create(&fifo_path).unwrap();
+    fs::rename(path, &fifo_path).unwrap();
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    cluster.restart_node(NodeId(1)).await.unwrap();
+    cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+    fifo.write_all(&fs::read(fifo_path).unwrap()).unwrap();
+    drop(fifo);
+    let (report, message) = check_output(process.wait_with_output().unwrap(), 4, "import run");
+    assert!(message.contains("node_id 1 has lost its import key"), "{message}");
+    assert!(report.contains("no file has a dealing for the present import keys"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ed25519_key_keeps_its_children_in_another_cluster() {
+    let seed = [7; 32];
+    let public_key = const_hex::encode(SigningKey::from_seed(&seed).get_public_key().0);
+    let import_key = |workspace: &Workspace, manifest: &str| {
+        workspace.open_import(manifest);
+        let shares = format!("seed\n{}", const_hex::encode(seed));
+        workspace.run_command(&workspace.prepare_dealing(1, "ed25519-seed", &shares, "dealings"));
+        assert_eq!(workspace.run_import(0, "dealings")["signed_count"], 1);
+    };
+    let show_key = |workspace: &Workspace, path| {
+        workspace.run_json(&format!("key show default/key --derivation-path {path}"))
+    };
+    let [old, new] = [Workspace::new(), Workspace::new()];
+    let _clusters = [old.start_cluster(5).await, new.start_cluster(5).await];
+    let (columns, row) = ("scheme,name,public_key", format!("ed25519,key,{public_key}"));
+    import_key(&old, &format!("{columns}\n{row}"));
+    let child = show_key(&old, "m/0/1");
+    let [chain_code, child_key] = [&child["descriptor"]["chain_code"], &child["public_key"]]
+        .map(|text| text.as_str().unwrap());
+    let build_manifest = |child: &str| {
+        format!("{columns},chain_code,child_path,child_public_key\n{row},{chain_code},{child}")
+    };
+    for (child, expected_message) in [
+        (",".into(), "needs child_path and child_public_key"),
+        (format!("m,{public_key}"), "must name a child"),
+        (format!("m/0/2,{child_key}"), "the chain code may be wrong"),
+    ] {
+        let proposal = new.prepare_proposal(&build_manifest(&child)) + " --dry-run";
+        new.expect_error(2, &proposal, expected_message);
+    }
+    import_key(&new, &build_manifest(&format!("m/0/1,{child_key}")));
+    assert_eq!(show_key(&new, "m/5")["public_key"], show_key(&old, "m/5")["public_key"]);
+}
+
 /// I3: no node remembers anything of this, so a restart and a bypass of `import run` change nothing.
 #[tokio::test(flavor = "multi_thread")]
 async fn public_key_is_imported_under_one_name() {
@@ -327,7 +389,7 @@ async fn refuses_ambiguous_input_without_quoting_a_secret() {
     workspace.expect_error(1, &other_link, "does not end with --operator-link");
     workspace.expect_error(1, &arguments.replace("dealer-1", "client"), "does not name the dealer");
     workspace.run_command(&arguments);
-    workspace.write_file("truncated", &std::fs::read(workspace.get_path("output")).unwrap()[..300]);
+    workspace.write_file("truncated", &fs::read(workspace.get_path("output")).unwrap()[..300]);
     workspace.expect_error(2, "import run --plan plan truncated", "damaged or incomplete");
     workspace.run_command("import close --plan plan");
     assert_eq!(workspace.run_import(4, "output")["imported_count"], 0);
@@ -351,7 +413,7 @@ async fn salvaged_version_does_not_erase_a_second_import() {
     cluster.kill_node(NodeId(1)).await.unwrap();
     for (source, copy) in [("node-1/data/shares", "old-shares"), ("node-1/sealing.key", "old.key")]
     {
-        std::fs::copy(workspace.get_path(source), workspace.get_path(copy)).unwrap();
+        fs::copy(workspace.get_path(source), workspace.get_path(copy)).unwrap();
     }
     for node_id in cluster.get_node_ids() {
         cluster.destroy_node(node_id).await.unwrap();
@@ -433,7 +495,7 @@ async fn plan_follows_the_umask_and_keeps_its_permissions() {
         0,
         &proposal,
     );
-    let get_mode = || std::fs::metadata(workspace.get_path("plan")).unwrap().mode() & 0o777;
+    let get_mode = || fs::metadata(workspace.get_path("plan")).unwrap().mode() & 0o777;
     assert_eq!(get_mode(), 0o600);
     workspace.run_command("import open --plan plan");
     assert_eq!(get_mode(), 0o600);

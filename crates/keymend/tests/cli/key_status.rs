@@ -112,8 +112,8 @@ async fn delivers_a_change_although_the_outdated_cluster_file_cannot_be_saved() 
         .current_dir(workspace.get_directory())
         .env_clear()
         .output();
-    let (_, message) = check_output(output.unwrap(), 2, &script);
-    assert!(message.contains("cannot write"), "{message}");
+    let (_, message) = check_output(output.unwrap(), 4, &script);
+    assert!(message.contains("cannot write") && message.contains("nodes have"), "{message}");
     assert_eq!(workspace.run_json(&format!("key show {key_id}"))["status"], "disabled");
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use keymend_api::ClusterFile;
+use keymend_protocol::cluster::PolicyScope;
 use keymend_protocol::{KeyId, NodeId};
 use keymend_testbed::LocalCluster;
 use serde_json::Value;
@@ -28,7 +29,7 @@ __attribute__((destructor)) static void print_count(void) { fprintf(stderr, "\n%
 
 /// Restores the first `holder_count` holders of the key that `create_key` adds to their earlier share
 /// files. Returns the key and all its holders.
-async fn lose_new_key(
+pub async fn lose_new_key(
     workspace: &Workspace,
     cluster: &LocalCluster,
     holder_count: usize,
@@ -77,7 +78,7 @@ async fn lose_new_key(
 }
 
 /// Imports the private key `secret`, and returns its key ID.
-fn import_key(workspace: &Workspace, secret: u64) -> String {
+pub fn import_key(workspace: &Workspace, secret: u64) -> String {
     let manifest =
         format!("scheme,public_key,name\n{ECDSA},{},key-{secret}", compute_point(secret));
     workspace.open_import(&manifest);
@@ -308,9 +309,27 @@ async fn propose_held_key_beside_a_lost_disabled_key(is_lost: bool) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: lost held keys of two archives block each other")]
 async fn lost_held_keys_with_policies_of_two_archives_get_a_plan() {
     let sources = [create_archive_with_key("key-0").await, create_archive_with_key("key-1").await];
+    assert_eq!(restore_lost_held_keys(sources).await, [1, 1]);
+}
+
+/// P10: each key is enabled only with the policy of the other one too.
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_held_duplicates_of_two_archives_get_both_policies() {
+    let create_archive = async |get_name| {
+        let (source, _cluster) = Workspace::start_with_backup(5).await;
+        source.import_secrets(0, &[7], get_name);
+        source.export_keys();
+        source
+    };
+    let get_names: [fn(u64) -> String; 2] = [|_| "key-0".into(), |_| "key-1".into()];
+    let sources = [create_archive(get_names[0]).await, create_archive(get_names[1]).await];
+    assert_eq!(restore_lost_held_keys(sources).await, [2, 2]);
+}
+
+/// Returns the number of policies with which each key is enabled.
+async fn restore_lost_held_keys(sources: [Workspace; 2]) -> [usize; 2] {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(12).await;
     let restore_held_key = |index: usize| {
@@ -325,23 +344,29 @@ async fn lost_held_keys_with_policies_of_two_archives_get_a_plan() {
     for index in 0..2 {
         key_ids.push(lose_new_key(&workspace, &cluster, 5, || restore_held_key(index)).await.0);
     }
-    let cosigner = workspace.run_command("cosigner keygen cosigner.key");
-    for key_id in &key_ids {
+    for (index, key_id) in key_ids.iter().enumerate() {
+        let cosigner = workspace.run_command(&format!("cosigner keygen cosigner-{index}.key"));
         workspace
             .run_command(&format!("policy set --key {key_id} --cosigner {cosigner} {APPROVAL}"));
     }
-    let has_plan = sources.iter().any(|source| {
-        let proposal = workspace.prepare_restore(source.get_directory());
-        workspace.build_command(&proposal).output().unwrap().status.success()
-    });
-    if !has_plan {
-        let workaround = format!("key enable {} --allow-unconfirmed", key_ids[0]);
-        let proposal = workspace.prepare_restore(sources[0].get_directory());
-        workspace.expect_error(4, &proposal, &workaround);
-        workspace.run_command(&format!("{workaround} {APPROVAL}"));
-        for (index, key_id) in key_ids.iter().enumerate() {
-            assert_eq!(restore_held_key(index), key_id.to_string());
+    let proposal = workspace.prepare_restore(sources[0].get_directory());
+    workspace.expect_error(0, &proposal, "only a later plan enables it");
+    workspace.deal_plan(sources[0].get_directory());
+    assert_eq!(workspace.run_json("backup restore run --plan plan 1 2 5")["disabled_count"], 1);
+    let enabling = format!("backup restore enable --plan plan {APPROVAL}");
+    workspace.expect_error(1, &enabling, "no key is disabled only by this restore");
+    [1, 0].map(|index: usize| {
+        // A second policy of a key is a conflict, which exits with 4 after the approval.
+        let proposal = workspace.prepare_restore(sources[index].get_directory());
+        let output = workspace.build_command(&proposal).output().unwrap();
+        assert!(matches!(output.status.code(), Some(0 | 4)), "{output:?}");
+        if index == 1 {
+            workspace.deal_plan(sources[index].get_directory());
         }
-    }
-    assert!(has_plan, "known issue: lost held keys of two archives block each other");
+        workspace.run_command("backup restore run --plan plan 1 2 5");
+        workspace.run_command(&enabling);
+        assert_eq!(workspace.run_json("backup restore run --plan plan")["policy_count"], 1);
+        let state = ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
+        state.get_policies(PolicyScope::Key(key_ids[index])).len()
+    })
 }

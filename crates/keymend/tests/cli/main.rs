@@ -7,6 +7,7 @@ mod arithmetic;
 mod audit_device;
 mod audit_faults;
 mod backup;
+mod bulk_commands;
 mod catalog;
 mod cluster_file_faults;
 mod commits;

@@ -596,24 +596,19 @@ async fn key_of_silent_drained_holders_is_planned_only_on_request() {
     workspace.expect_error(0, &format!("{proposal} --ignore-former-holders"), "The plan has 1 ");
 }
 
-/// The open bugs of `docs/known-issues.md`. Each test expects its failure.
-mod known_issues {
-    use super::*;
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "the completed import counts as open")]
-    async fn named_import_follows_a_restore_into_the_same_cluster() {
-        let (workspace, cluster) = Workspace::start_with_backup(5).await;
-        workspace.import_secrets(0, &[1], |_| "first".into());
-        workspace.create_keys("");
-        workspace.export_keys();
-        workspace.lose_disks(&cluster, 1..=3).await;
-        workspace.restore_archive(&workspace);
-        let manifest = format!("scheme,public_key,name\n{ECDSA},{},second", compute_point(2));
-        let proposal = format!("{} {APPROVAL}", workspace.prepare_proposal(&manifest));
-        let output = workspace.build_command(&proposal).output().unwrap();
-        let message = String::from_utf8_lossy(&output.stderr);
-        assert!(!message.contains("can still deliver keys"), "the completed import counts as open");
-        assert!(output.status.success(), "{message}");
-    }
+/// I3
+#[tokio::test(flavor = "multi_thread")]
+async fn named_import_follows_a_restore_into_the_same_cluster() {
+    let (workspace, cluster) = Workspace::start_with_backup(5).await;
+    workspace.import_secrets(0, &[1], |_| "first".into());
+    workspace.create_keys("");
+    workspace.export_keys();
+    workspace.lose_disks(&cluster, 1..=3).await;
+    workspace.restore_archive(&workspace);
+    let prepare_proposal = |secret, name| {
+        let manifest = format!("scheme,public_key,name\n{ECDSA},{},{name}", compute_point(secret));
+        format!("{} {APPROVAL}", workspace.prepare_proposal(&manifest))
+    };
+    workspace.run_command(&prepare_proposal(2, "second"));
+    workspace.expect_error(1, &prepare_proposal(2, "third"), "can still deliver keys");
 }

@@ -90,11 +90,6 @@ impl CustodianArguments {
 
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
-        let approve_set = |approval: ApprovalArguments, set| {
-            context.run_until_interrupted(
-                approval.apply_records(context, |state| Ok(vec![state.propose_recovery_set(set)])),
-            )
-        };
         match self {
             Self::Keygen { file } => {
                 let key = SigningKey::generate(&mut UnwrapErr(SysRng));
@@ -109,9 +104,13 @@ impl Command {
                     waiting_period_ms: waiting_period.as_millis() as u64,
                     ..RecoverySet::default()
                 };
-                approve_set(approval, set)
+                context.run_until_interrupted(enable_backup(context, &approval, set))
             }
-            Self::Disable(approval) => approve_set(approval, RecoverySet::default()),
+            Self::Disable(approval) => {
+                context.run_until_interrupted(approval.apply_records(context, |state| {
+                    Ok(vec![state.propose_recovery_set(RecoverySet::default())])
+                }))
+            }
             Self::Export(ArchiveArguments { archive }) => context.run_until_interrupted(async {
                 let (client, client_key) =
                     (context.create_client()?, context.load_client_key()?.get_public_key());
@@ -128,6 +127,27 @@ impl Command {
             Self::Restore(command) => command.run(context),
         }
     }
+}
+
+/// Approves `set`, unless it is the current recovery set.
+async fn enable_backup(
+    context: &Context,
+    approval: &ApprovalArguments,
+    set: RecoverySet,
+) -> Result<()> {
+    let session = approval.open_session(context).await?;
+    let state = session.get_state();
+    let is_equal = |current: &&RecoverySet| {
+        **current == RecoverySet { sequence: current.sequence, ..set.clone() }
+    };
+    let Some(current) = state.get_recovery_set().filter(is_equal) else {
+        let change = session.build_change(vec![state.propose_recovery_set(set)]);
+        return approval.apply_change(context, &session, change).await;
+    };
+    approval.complete_earlier_change(&session).await?;
+    let set_id = current.compute_id();
+    let text = format_args!("Backup is already enabled with this recovery set, {set_id}.");
+    context.output.print_result(&json!({ "recovery_set_id": set_id }), text)
 }
 
 fn format_export_report(report: &ExportReport) -> String {

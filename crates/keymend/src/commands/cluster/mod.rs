@@ -117,10 +117,7 @@ async fn finalize_upgrade(context: &Context, approval: &ApprovalArguments) -> Re
             _ => return Err(error),
         };
     }
-    // After an interruption, only the cluster file may have the finalization.
-    if !approval.offline && !approval.dry_run && !approval.is_proposal() {
-        session.sync_nodes(&[] as &[PrivateKey]).await.1?;
-    }
+    approval.complete_earlier_change(&session).await?;
     let text = format_args!("The cluster version is already {version}.");
     context.output.print_result(&json!({ "cluster_version": version }), text)
 }

@@ -1,0 +1,11 @@
+# Former holders reported restored keys as unrecoverable
+
+**Found by** a model tester (`backup/11`). For about 20 s after a restore to other holders, `cluster status` counted keys that signed.
+
+**Cause.** A former holder takes no part in the restore, and ignored the new row, for which it is not responsible. Only its next recheck ended the report.
+
+**Fix.** A row above everything that a lost key's task knows queues its next round at once, in the lane of retries, which delays no repair. The row decides nothing: the round asks the holders as before.
+
+**Limit.** A former holder in another cell gets no row, and waits for its recheck. The manual now waits with `cluster status --wait`.
+
+**Test.** `former_holders_stop_reporting_a_restored_key_at_once`.
