@@ -6,7 +6,7 @@
 
 **Fix.** A signal closes the ledger, and the process waits for that. For a kill, the co-signer runs the checkpoints itself: each copies `is_complete = 0`, and the next commit sets it to 1 in the log. A main file with 0 and no log is refused. That does not cover [a stale log](stale-log-reset-the-limit.md).
 
-**Options.** A plain "open" marker would refuse a complete ledger after a kill and a look with `sqlite3`, whose exit merges and deletes the log. That can now happen only if the kill fell into a checkpoint.
+**Options.** A plain "open" marker would refuse a complete ledger after a kill and a look with `sqlite3`, whose exit merges and deletes the log. A kill during a checkpoint [needed another fix](interrupted-checkpoint-refused-a-complete-ledger.md).
 
 **Cost.** One more sync for each checkpoint of 1,000 pages.
 

@@ -4,6 +4,9 @@
 //! sees 1 with the log, and 0 without it. Only a close, also that of `sqlite3`, copies the 1.
 //! Each checkpoint and each group that writes raises `generation`, so a log with a lower one is stale.
 //! Checkpoints copy it to two tables in turn. A log has at most one of them, so its merge leaves the other.
+//!
+//! A close between the 0 and the 1 copies the 0 and deletes the log. So the log has a second hard link
+//! for that time, from which a start restores it.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -17,6 +20,8 @@ use super::open_connection;
 const MAX_LOG_PAGE_COUNT: i64 = 1000;
 /// Both are optional in format 2. Each has its own page, which no commit between two checkpoints writes.
 const CHECKPOINT_TABLES: [&str; 2] = ["checkpoint", "second_checkpoint"];
+/// The second link of a log has the ledger's path, this suffix and the generation of its checkpoint.
+const LINK_SUFFIX: &str = "-wal-checkpoint-";
 
 /// Returns the path of the log of `path` if it is missing or empty. Opening `path` creates it.
 pub(super) fn find_missing_log(path: &Path) -> Result<Option<PathBuf>> {
@@ -24,6 +29,38 @@ pub(super) fn find_missing_log(path: &Path) -> Result<Option<PathBuf>> {
     log_path.push("-wal");
     let has_log = fs::metadata(&log_path).is_ok_and(|metadata| metadata.len() > 0);
     Ok((!has_log).then(|| log_path.into()))
+}
+
+/// Restores a missing log, if the main file is at an interrupted checkpoint whose link remains.
+///
+/// Each start raises the main file's generation, so the link of an earlier run does not match.
+pub(super) fn restore_log(path: &Path) -> Result<()> {
+    if let Some(log_path) = find_missing_log(path)?
+        && let Ok(Some(link_path)) = read_link_path(&open_connection(path, "immutable=1")?)
+    {
+        // After a failure, `check_completeness` refuses the ledger.
+        drop(fs::hard_link(link_path, log_path));
+    }
+    Ok(())
+}
+
+/// Returns the path of the log's second link. It fails unless `is_complete` is 0.
+fn read_link_path(connection: &Connection) -> Result<Option<String>> {
+    let query = "SELECT generation FROM state WHERE NOT is_complete";
+    let generation: i64 = connection.query_row(query, [], |row| row.get(0))?;
+    Ok(connection.path().map(|path| format!("{path}{LINK_SUFFIX}{generation}")))
+}
+
+/// Removes the second links of the log of the absolute `path`, also those of earlier runs.
+fn remove_links(path: &str) -> std::io::Result<()> {
+    let prefix = format!("{path}{LINK_SUFFIX}");
+    for entry in fs::read_dir(Path::new(path).with_file_name(""))? {
+        let entry_path = entry?.path();
+        if entry_path.to_string_lossy().starts_with(&prefix) {
+            fs::remove_file(entry_path)?;
+        }
+    }
+    Ok(())
 }
 
 /// Fails unless the main file has all commits without `log_path`.
@@ -112,13 +149,15 @@ pub(super) fn raise_generation(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
-/// Fails if a read transaction stays open. A kill during the wait leaves `is_complete` unchanged.
+/// Fails if a read transaction stays open. The caller has checked that the ledger is complete.
 pub(super) fn wait_for_readers(connection: &Connection, format: u32) -> Result<()> {
     // A checkpoint waits only for the readers that precede a commit.
     match format {
         1 => connection.pragma_update(None, "user_version", format)?,
         // A log without the row of `state` would pass `check_log_generation` beside any main file.
-        _ => raise_generation(connection)?,
+        // The 1 ends an interrupted checkpoint, whose link does not have the new generation.
+        _ => connection
+            .execute_batch("UPDATE state SET is_complete = 1, generation = generation + 1")?,
     }
     run_full_checkpoint(connection)
 }
@@ -130,15 +169,22 @@ fn run_full_checkpoint(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
-/// Must be the last commit before [`finish_checkpoint`], or a part of it.
+/// Must be the last write before [`finish_checkpoint`].
 pub(super) fn prepare_checkpoint(connection: &Connection) -> Result<()> {
-    Ok(connection.execute_batch(
+    connection.execute_batch(
         "UPDATE state SET is_complete = 0, generation = generation + 1;
          UPDATE checkpoint SET generation = (SELECT generation FROM state)
          WHERE generation <= (SELECT generation FROM second_checkpoint);
          UPDATE second_checkpoint SET generation = (SELECT generation FROM state)
          WHERE (SELECT checkpoint.generation < state.generation FROM checkpoint, state);",
-    )?)
+    )?;
+    if let Some((path, link_path)) = connection.path().zip(read_link_path(connection)?) {
+        // A file system without hard links must still work. A link from a checkpoint that was rolled
+        // back can belong to a log that has since been deleted.
+        drop(fs::remove_file(&link_path));
+        drop(fs::hard_link(format!("{path}-wal"), link_path));
+    }
+    Ok(())
 }
 
 /// Like [`finish_checkpoint`], but fails if a reader keeps the last close's 1 in the main file.
@@ -150,6 +196,8 @@ pub(super) fn wait_for_checkpoint(connection: &Connection) -> Result<()> {
 }
 
 pub(super) fn finish_checkpoint(connection: &Connection) -> Result<()> {
-    Ok(connection
-        .execute_batch("PRAGMA wal_checkpoint(PASSIVE); UPDATE state SET is_complete = 1")?)
+    connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE); UPDATE state SET is_complete = 1")?;
+    // A link that remains is the same file as the log, so it has each later commit too.
+    drop(connection.path().map(remove_links));
+    Ok(())
 }

@@ -80,6 +80,7 @@ impl Ledger {
         let lock = File::open(path).with_context(|| format!("cannot open the ledger {path:?}"))?;
         lock.try_lock().with_context(|| format!("another co-signer uses the ledger {path:?}"))?;
         let load_ledger = || {
+            checkpoint::restore_log(path)?;
             let missing_log = checkpoint::find_missing_log(path)?;
             if missing_log.is_none() {
                 checkpoint::check_log_generation(path)?;

@@ -66,15 +66,15 @@ fn commit_group(ledger: &mut Ledger, jobs: Vec<Job>) -> Result<()> {
     let now_ms = get_unix_time_ms();
     let is_log_full = checkpoint::is_log_full(&ledger.connection)?;
     ledger.connection.prepare_cached("BEGIN IMMEDIATE")?.execute([])?;
-    if is_log_full {
-        checkpoint::prepare_checkpoint(&ledger.connection)?;
-    }
     let change_count = ledger.connection.total_changes();
     // Twice the rows that the group can add, so that a backlog shrinks.
     ledger.delete_old_rows(2 * jobs.len(), now_ms)?;
     let releases = jobs.into_iter().map(|job| job(ledger, now_ms)).collect::<Result<Vec<_>>>()?;
     if ledger.connection.total_changes() > change_count {
         checkpoint::raise_generation(&ledger.connection)?;
+    }
+    if is_log_full {
+        checkpoint::prepare_checkpoint(&ledger.connection)?;
     }
     ledger.connection.prepare_cached("COMMIT")?.execute([])?;
     releases.into_iter().for_each(|release| release());

@@ -522,6 +522,62 @@ fn merged_log_of_a_kill_during_a_checkpoint_resets_no_limit() {
     }
 }
 
+/// Signs 1 ether, and fails the commit that follows the next checkpoint, which is that of the close
+/// if `is_closing`. The log is then merged and deleted, as by `sqlite3` after a kill.
+fn interrupt_checkpoint(is_closing: bool) -> TempDir {
+    let mut ledger = TestLedger::create(&format_rules());
+    assert_eq!(ledger.request_transfer(0, 1, START_MS), "ok");
+    let assessments = Vec::from_iter((2..500).map(|nonce| ledger.assess_transfer(nonce, 0)));
+    let TestLedger { ledger, directory } = ledger;
+    execute_statements(
+        &directory.path().join("ledger"),
+        "CREATE TABLE fault AS SELECT generation FROM state;
+         CREATE TRIGGER inject_fault BEFORE UPDATE ON state WHEN new.generation = old.generation AND (
+             SELECT min(checkpoint.generation, second_checkpoint.generation) <= fault.generation
+             FROM checkpoint, second_checkpoint, fault
+         ) BEGIN SELECT raise(ABORT, 'fault'); END",
+    );
+    let (handle, result) = LedgerHandle::start_thread(ledger).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let mut has_failed = false;
+    for assessment in assessments.into_iter().filter(|_| !is_closing) {
+        let decide =
+            move |ledger: &mut Ledger, _| ledger.authorize_transaction(&assessment, START_MS);
+        has_failed |= runtime.block_on(handle.commit_decision(decide)).is_err();
+    }
+    assert_eq!(has_failed, !is_closing);
+    drop(handle);
+    result.blocking_recv().unwrap().unwrap_err();
+    assert!(!directory.path().join("ledger-wal").exists());
+    directory
+}
+
+#[test]
+fn ledger_opens_after_the_merge_of_an_interrupted_checkpoint() {
+    for is_closing in [false, true] {
+        let mut ledger =
+            TestLedger::open(interrupt_checkpoint(is_closing), &format_rules(), START_MS);
+        assert_eq!(ledger.request_transfer(1, 10, START_MS), "denied");
+        assert_eq!(ledger.request_transfer(1, 9, START_MS), "ok");
+        ledger.ledger.close_file().unwrap();
+        assert_eq!(fs::read_dir(ledger.directory.path()).unwrap().count(), 1);
+    }
+}
+
+#[test]
+fn files_of_an_interrupted_checkpoint_hide_no_later_loss_of_the_log() {
+    let (original, copy) = (interrupt_checkpoint(true), tempfile::tempdir().unwrap());
+    for entry in fs::read_dir(original.path()).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+    }
+    let mut ledger = TestLedger::open(copy, &format_rules(), START_MS);
+    assert_eq!(ledger.request_transfer(1, 9, START_MS), "ok");
+    let path = original.path().join("ledger");
+    fs::copy(ledger.directory.path().join("ledger"), &path).unwrap();
+    let error = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).unwrap_err();
+    assert!(format!("{error:#}").contains("is missing"), "{error:#}");
+}
+
 /// Returns the result of a start after `sqlite3` has merged a log of format 1 into the upgraded ledger.
 ///
 /// The main file has `row_count` transactions before that log, which can have an approval.
