@@ -10,8 +10,10 @@ No rule at the nodes can order that queue. With every large client in the bulk w
 
 ## Decision
 
-`keymend-client/src/admission.rs` limits the open single calls to those that end within 100 ms, by Little's law. The excess waits before it is signed, so it costs the nodes nothing.
-The first version, d8eb415b, refused the excess beyond 8,192 calls or half of the timeout, and [Results](#results) measures it. The limit now [only reorders calls](#the-limit-must-not-refuse).
+The SDK has no limit on its open calls: the one that the next sections describe [is removed](#the-limit-is-removed). Commit 5d340be3 has its last version.
+
+`keymend-client/src/admission.rs` limited the open single calls to those that end within 100 ms, by Little's law. The excess waits before it is signed, so it costs the nodes nothing.
+The first version, d8eb415b, refused the excess beyond 8,192 calls or half of the timeout, and [Results](#results) measures it. The second [only reordered calls](#the-limit-must-not-refuse).
 
 | Signal for the limit | Why not, or why |
 |---|---|
@@ -93,6 +95,29 @@ Two alternating runs on 22 cores with IFMA, with the same nodes:
 
 Other programs used 67 s of CPU in the second run of the last row. The price is that of the first version: 35 to 45% fewer calls succeed, because short queues batch less.
 The scenario still misses its 9,000 timely signatures/s on those cores. This rule was not run on 32 cores, or against the model tester's scripts; the tests made from those scripts pass.
+
+## The limit is removed
+
+Each pass of fixes drew a new regression, last [a collapse with calls of unequal duration](bugs/call-limit-collapsed-the-throughput.md). The requirement for another version was that it never does worse than no limit on a load that the client can carry.
+No further rule was built, because none can meet both that and the scenario:
+
+- To keep calls on time behind a backlog, a rule must refuse calls, or let newer ones overtake it.
+- When a backlog forms, the client cannot know whether it will last. The scenario's bursts of 3 and 4 s look like a burst that ends within the timeout, in which a refusal fails a call that would have succeeded.
+- Order of arrival has the lowest maximum latency. An overtaken call waits until the runtime has spare time: after a stall of 0.4 s at 90% of the capacity, for up to 3.6 s.
+- Short queues batch less. In the tables above, a limit raises the CPU time per signature by 25% or more, so it overloads a client that was just within its capacity.
+
+A better signal, such as the runtime's own queue, or a window that counts only calls which use the CPU, would end the collapse but change none of these points.
+
+**What `ed25519-bursts` loses.** It was not run again. These are the figures from above, and its expectations are unchanged. It also missed them with the last limit.
+
+| | With the limit and its refusals; 22 cores | Without a limit; a082da2f on 32 cores |
+|---|---|---|
+| On time | 6,281 to 7,015 per second | 6,168 to 9,709 in all 16 s |
+| Median of the successes | 140 to 169 ms | 3.7 to 5.5 s |
+| Rebuild on the same cores | 1.2 to 1.5 s | 6.3 to 7.5 s |
+| Failed, of 283,466 | 108,054 to 151,632 | 0 to 2,599 |
+
+A caller that prefers refusals to late signatures knows that, and can bound its own open calls.
 
 ## CPU per attempt: the target of 800 µs is missed
 

@@ -13,3 +13,5 @@ The tester's script then had no failure in any of the three cases. [client-admis
 
 **Tests.** `lag_fails_no_call_during_an_outage_within_the_timeout`, `long_round_trip_keeps_its_throughput_after_a_stall`, `large_burst_beside_a_lag_loses_no_call`
 and `sustained_lack_of_cpu_time_fails_no_call_that_fits_into_its_timeout`. Each fails without the fix.
+
+**Since then,** the limit [has been removed](call-limit-collapsed-the-throughput.md).

@@ -7,3 +7,5 @@
 **Fix.** While the runtime is behind and the calls are late, the excess waits before it is signed. [client-admission.md](../client-admission.md) has the measurements and the cost.
 
 **Tests.** `burst_beyond_the_cpu_time_leaves_its_capacity_on_time_and_loses_no_call`, in which no call is on time without the fix, and `scenarios/large/ed25519-bursts.toml`.
+
+**Since then,** the limit [has been removed](call-limit-collapsed-the-throughput.md), because it harmed loads that a client can carry. So this bug is open again, and its test is expected to fail.

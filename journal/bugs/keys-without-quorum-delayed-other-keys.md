@@ -20,3 +20,5 @@ as under a CPU quota, and sent 600 calls/s to keys without a quorum and 300/s to
 **Tests.** `keys_with_unreachable_holders_delay_no_other_key_during_a_lag`: without the fix, 249 of 600 calls are late. `stalled_keys_with_reachable_holders_delay_no_other_key_during_a_lag` is expected to fail.
 
 `sustained_lack_of_cpu_time_fails_no_call_that_fits_into_its_timeout` also passed without the limit. Its timeout is now 4.2 s instead of 6, and it needs 800 timely calls: there are 1,488 with the limit, and 240 without.
+
+**Since then,** the limit [has been removed](call-limit-collapsed-the-throughput.md). Both tests of other keys pass, and that of the sustained lack is expected to fail. `sustained_lack_of_cpu_time_refuses_no_call` has its earlier timeout of 6 s.

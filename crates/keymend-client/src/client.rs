@@ -19,7 +19,6 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
 
-use crate::admission::CallAdmission;
 use crate::batch::map_chunks;
 use crate::cluster::Cluster;
 use crate::combining::WaitingCall;
@@ -53,7 +52,6 @@ pub(crate) struct Shared {
     pub(crate) dealing_reports: DealingReports,
     pub(crate) options: ClientOptions,
     pub(crate) pacing: Mutex<Pacing>,
-    pub(crate) admission: Arc<Mutex<CallAdmission>>,
     pub(crate) upload_traffic: Arc<Mutex<UploadTraffic>>,
     /// Collects the calls that will be combined next.
     pub(crate) call_queue: Mutex<Option<UnboundedSender<WaitingCall>>>,
@@ -144,7 +142,6 @@ impl Client {
             dealing_reports: DealingReports::default(),
             options,
             pacing: Mutex::new(Pacing::new(Instant::now())),
-            admission: Arc::default(),
             upload_traffic: Arc::default(),
             call_queue: Mutex::default(),
             incarnation_keys: Mutex::default(),

@@ -39,7 +39,7 @@ pub(crate) struct WaitingCall {
 
 impl Client {
     /// Returns the verified result of one call, which may be combined with others.
-    pub(crate) async fn send_item(&self, item: Item) -> Result<Response> {
+    pub(crate) async fn execute_item(&self, item: Item) -> Result<Response> {
         let started = Instant::now();
         let deadline = started + self.timeout;
         if let Some(delay) = self.find_combining_delay(&item, started)

@@ -22,7 +22,6 @@
 //! # }
 //! ```
 
-mod admission;
 mod batch;
 mod bulk_creation;
 mod client;

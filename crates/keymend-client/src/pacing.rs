@@ -14,7 +14,7 @@ use crate::retry_window::RetryWindow;
 /// One client can have as many open calls as this many coordinators.
 const BUDGET_SCALE: u32 = 8;
 /// The requests that may wait for an overload to end. It is the largest burst that loses none.
-pub(crate) const MAX_WAITING_COUNT: usize = 8192;
+const MAX_WAITING_COUNT: usize = 8192;
 /// A sustained overload ends after this long without a refused call, or without a successful one.
 const SHEDDING_DURATION: Duration = Duration::from_secs(1);
 const LOG_INTERVAL: Duration = Duration::from_millis(100);
