@@ -205,6 +205,8 @@ impl<'a> Dispatch<'a> {
         };
         if best == Reachability::Unreachable {
             self.retries.record_outage(now - self.started);
+        } else if self.is_late(now) {
+            self.check_quorum(now);
         }
         let wait = if self.is_uploading(best, now) {
             interval
@@ -370,14 +372,33 @@ impl<'a> Dispatch<'a> {
         self.check_overload(now)
     }
 
+    /// Ends the wait for an overload if the key lacks a quorum, which explains the earlier refusals too.
+    fn check_quorum(&mut self, now: Instant) {
+        let seed = self.request.get_placement_seed();
+        if seed.is_some_and(|seed| !self.client.has_reachable_quorum(seed)) {
+            self.retries.reset_overload_wait(now - self.started);
+            if self.has_overload_error() {
+                let message = format!("fewer than {THRESHOLD} holders of the key are reachable");
+                self.last_error = Some(RequestError::new(ErrorCode::Unavailable, message).into());
+            }
+        }
+    }
+
+    fn has_overload_error(&self) -> bool {
+        self.last_error.as_ref().and_then(Error::get_code) == Some(ErrorCode::Overloaded)
+    }
+
     /// Fails if the request has no attempt, and may wait no longer for an overload to end.
     fn check_overload(&mut self, now: Instant) -> Result<()> {
-        let (is_idle, age) = (self.in_flight.is_empty(), now - self.started);
-        let is_single = self.is_single_signature();
-        let is_final = |error: &mut _| {
-            is_idle && self.retries.is_error_final(self.client, age, is_single, error)
-        };
-        self.last_error.take_if(is_final).map_or(Ok(()), Err)
+        self.check_quorum(now);
+        let age = now - self.started;
+        if !self.has_overload_error() {
+            self.retries.record_outage(age);
+            return Ok(());
+        }
+        let is_final = self.in_flight.is_empty()
+            && self.retries.is_overload_final(self.client, age, self.is_single_signature());
+        self.last_error.take_if(|_| is_final).map_or(Ok(()), Err)
     }
 
     /// S6: returns false, and starts nothing, if the attempt would only add load or its budget is spent.
@@ -504,6 +525,7 @@ impl<'a> Dispatch<'a> {
             Err(error) => error,
         };
         self.retries.retry_at = Some(now);
+        self.retries.record_outage(now - self.started);
         match &error {
             Error::Refused(refusal) if !refusal.code.is_retryable() => {
                 self.refusals.record_refusal(node_id, refusal.code);

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use keymend_types::api::ErrorCode;
 use rand::RngExt;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
@@ -19,6 +18,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// The retry of a late request is slow after the latency target divided by this. Timely requests
 /// share its queues at the signers.
 const SLOW_RETRY_DIVISOR: u32 = 3;
+/// An overloaded node refuses a single request within this time, and a batch within twice as much.
+const MAX_QUEUE_DURATION: Duration = Duration::from_secs(1);
 
 /// The retries of one request.
 #[derive(Default)]
@@ -27,9 +28,9 @@ pub(super) struct RetryPolicy {
     refusal_count: u32,
     delay_count: u32,
     waiting_permit: Option<OwnedSemaphorePermit>,
-    /// The request's age when it last reached no node, before any refusal as `overloaded`.
-    outage_duration: Duration,
-    has_met_overload: bool,
+    /// The part of the request's age up to `accounted_age` in which it has waited for an overload to end.
+    overload_duration: Duration,
+    accounted_age: Duration,
     /// A late request's position in the queue of the retry window.
     pub(super) permit_request: Option<BoxFuture<'static, RetryPermit>>,
     /// Held from a late request's retry until its result, or until this time, when it counts as slow.
@@ -60,11 +61,14 @@ impl RetryPolicy {
         self.late_permit = Some((permit, now + client.latency_target / SLOW_RETRY_DIVISOR));
     }
 
-    /// Notes that a request of this `age` has found its node unreachable.
+    /// Notes that the latest wait of a request of this `age` had another cause than an overload.
     pub(super) fn record_outage(&mut self, age: Duration) {
-        if !self.has_met_overload {
-            self.outage_duration = age;
-        }
+        self.accounted_age = age;
+    }
+
+    /// Notes that no wait of a request of this `age` has been for an overload.
+    pub(super) fn reset_overload_wait(&mut self, age: Duration) {
+        (self.overload_duration, self.accounted_age) = (Duration::ZERO, age);
     }
 
     pub(super) fn has_delayed(&self) -> bool {
@@ -96,23 +100,22 @@ impl RetryPolicy {
         self.delay_retry(client, start);
     }
 
-    /// Returns whether a request of this `age` ends with `error` instead of waiting.
+    /// Returns whether a request of this `age` ends as `overloaded` instead of waiting.
     ///
     /// A bounded number of requests wait for an overload to end, for half of the timeout. So a
     /// burst loses none, and an open-loop caller's requests do not pile up. Once a single call has
     /// waited in vain, no other does while the overload lasts. The wait for an outage to end does not count.
-    pub(super) fn is_error_final(
+    pub(super) fn is_overload_final(
         &mut self,
         client: &Client,
         age: Duration,
         is_single: bool,
-        error: &Error,
     ) -> bool {
-        if error.get_code() != Some(ErrorCode::Overloaded) {
-            return false;
-        }
-        self.has_met_overload = true;
-        let (now, has_expired) = (Instant::now(), age - self.outage_duration >= client.timeout / 2);
+        // A longer wait since the previous result shows a pause of the client or of the node.
+        let max_wait = MAX_BACKOFF + MAX_QUEUE_DURATION * if is_single { 1 } else { 2 };
+        let wait = age.saturating_sub(std::mem::replace(&mut self.accounted_age, age));
+        self.overload_duration += wait.min(max_wait);
+        let (now, has_expired) = (Instant::now(), self.overload_duration >= client.timeout / 2);
         let mut pacing = client.shared.pacing.lock();
         if is_single && (has_expired || pacing.is_shedding(now, client.timeout)) {
             pacing.record_shed_call(now, client.timeout);

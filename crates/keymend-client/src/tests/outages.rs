@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use keymend_sim_network::Link;
 use keymend_types::api::{ErrorCode, RequestError};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, advance, sleep};
 
 use super::fixture::{NODE_COUNT, get_zone};
 use super::mock::{MockCluster, Reply, get_address};
@@ -70,6 +70,106 @@ async fn short_overload_after_a_long_outage_fails_no_call() {
         false => Reply::Answer(response),
     });
     measure_backlog(&mut cluster, &client, 100, Duration::from_secs(6)).await.unwrap();
+}
+
+fn refuse_request(code: ErrorCode) -> Reply {
+    Reply::Refuse(RequestError::new(code, "scripted"))
+}
+
+/// The nodes answer with `outage_code` for 5.5 s, and then as `overloaded` for 1 s. An `outage_code`
+/// of `overloaded` comes from the 2 holders that are left.
+#[tokio::test(start_paused = true)]
+async fn short_overload_after_a_partial_outage_fails_no_call() {
+    for outage_code in [ErrorCode::Unavailable, ErrorCode::Overloaded] {
+        let cluster = MockCluster::start().await;
+        let client = cluster.create_client().with_timeout(Duration::from_secs(10));
+        assert_eq!(client.connect_all().await, []);
+        let (arguments, holders) = cluster.build_arguments(1, b"");
+        if outage_code == ErrorCode::Overloaded {
+            cluster.shared.set_paused(holders[..3].to_vec());
+        }
+        let started = Instant::now();
+        cluster.set_script(move |_, _, response| match started.elapsed().as_millis() {
+            ..5500 => refuse_request(outage_code),
+            5500..6500 => refuse_request(ErrorCode::Overloaded),
+            _ => Reply::Answer(response),
+        });
+        let resume_nodes = async {
+            sleep(Duration::from_millis(5500)).await;
+            cluster.shared.set_paused(Vec::new());
+        };
+        let calls = join_all((0..100).map(|_| client.sign(arguments.clone())));
+        let (results, ()) = tokio::join!(calls, resume_nodes);
+        assert_eq!(results.iter().filter(|result| result.is_err()).count(), 0, "{outage_code:?}");
+    }
+}
+
+/// The nodes refuse for 1 s before an outage of 3 holders, during it, and for 4 s after it.
+#[tokio::test(start_paused = true)]
+async fn refusals_during_a_partial_outage_shorten_no_later_wait() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client().with_timeout(Duration::from_secs(10));
+    assert_eq!(client.connect_all().await, []);
+    let (arguments, holders) = cluster.build_arguments(1, b"");
+    let started = Instant::now();
+    cluster.set_script(move |_, _, response| match started.elapsed().as_millis() {
+        ..8000 => refuse_request(ErrorCode::Overloaded),
+        _ => Reply::Answer(response),
+    });
+    let pause_holders = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.shared.set_paused(holders[..3].to_vec());
+        sleep(Duration::from_secs(3)).await;
+        cluster.shared.set_paused(Vec::new());
+    };
+    let calls = join_all((0..100).map(|_| client.sign(arguments.clone())));
+    let (results, ()) = tokio::join!(calls, pause_holders);
+    assert_eq!(results.iter().filter(|result| result.is_err()).count(), 0);
+}
+
+/// The client is paused for 5.5 s after the first refusals.
+#[tokio::test(start_paused = true)]
+async fn pause_of_the_client_during_an_overload_fails_no_call() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client().with_timeout(Duration::from_secs(10));
+    assert_eq!(client.connect_all().await, []);
+    let started = Instant::now();
+    cluster.set_script(move |_, _, response| match started.elapsed().as_millis() {
+        ..7000 => refuse_request(ErrorCode::Overloaded),
+        _ => Reply::Answer(response),
+    });
+    let pause_client = async {
+        sleep(Duration::from_millis(500)).await;
+        advance(Duration::from_millis(5500)).await;
+    };
+    tokio::join!(client.sign(cluster.build_arguments(1, b"").0), pause_client).0.unwrap();
+}
+
+/// After 6 s, the nodes refuse all requests as `overloaded` for 1 s.
+#[tokio::test(start_paused = true)]
+async fn key_without_a_quorum_fails_no_burst_of_another_key() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client().with_timeout(Duration::from_secs(10));
+    assert_eq!(client.connect_all().await, []);
+    let [unavailable, available] = [1, 2].map(|byte| cluster.build_arguments(byte, b"").0);
+    let (started, key_id) = (Instant::now(), unavailable.key_id);
+    cluster.set_script(move |_, request, response| {
+        if (6000..7000).contains(&started.elapsed().as_millis()) {
+            refuse_request(ErrorCode::Overloaded)
+        } else if request.item.operation.get_key_id() == Some(&key_id) {
+            refuse_request(ErrorCode::Unavailable)
+        } else {
+            Reply::Answer(response)
+        }
+    });
+    let send_burst = async {
+        sleep(Duration::from_millis(5900)).await;
+        client.sign(available.clone()).await.unwrap();
+        sleep(Duration::from_millis(600)).await;
+        join_all((0..100).map(|_| client.sign(available.clone()))).await
+    };
+    let (_, results) = tokio::join!(client.sign(unavailable), send_burst);
+    assert_eq!(results.iter().filter(|result| result.is_err()).count(), 0);
 }
 
 /// S5: the nearest holders share a zone, and the retry must not try the second one.
