@@ -12,6 +12,9 @@ After the loss of 3 of 6 disks, it had 705 MB instead of 453 MB.
 
 **Argument (P6).** A suspended key keeps its state and reason, so no report or guard changes. The probes visit every suspended key in turn.
 
+**Result,** one run each of the tester's scripts with a build of the test profile. Beside the cut link, the peak was 453 MB. With 20,000 refused keys, the probes took about 20% of a core.
+After 3 lost disks it was 492 MB. That is within the script's tolerance of 10%, but **above the rule's 453 MB**, so the rule now names lost keys.
+
 **Cost.** If a fault ends for only a few of 100,000 refused keys, and no link changes, their repair can start up to 7 minutes later.
 
 **Not changed.** A lost key keeps its task, because listings, restores and salvages read its certificate. It needs about twice the memory of a share.
