@@ -87,11 +87,11 @@ pub async fn run_import(
     let unfinished_offsets: Vec<_> =
         (0..plan.entries.len()).filter(|offset| !plan.details[*offset].is_finished).collect();
     let is_approved = plan.check_approval(&client.get_cluster_state()).is_ok();
-    let (mut failures, mut restarted_ids) = (Vec::new(), BTreeSet::new());
+    let (mut failures, mut failed_node_ids) = (Vec::new(), BTreeSet::new());
     while plan.list_unfinished_entries().count() > problems.len() {
         plan.check_approval(&client.get_cluster_state())?;
         let pass =
-            import_keys(client, &mut plan, dealing_paths, &problems, &restarted_ids, observer);
+            import_keys(client, &mut plan, dealing_paths, &problems, &failed_node_ids, observer);
         let node_id = match pass.await? {
             PassResult::Finished(pass_failures) => {
                 failures = pass_failures;
@@ -99,9 +99,10 @@ pub async fn run_import(
             }
             PassResult::LostImportKey(node_id) => node_id,
         };
-        restarted_ids.insert(node_id);
+        failed_node_ids.insert(node_id);
         observer.report_warning(&format!(
-            "node_id {node_id} has lost its import key, so its unfinished keys need new dealings"
+            "node_id {node_id} has lost its import key or is silent, so its unfinished keys can need \
+             new dealings"
         ));
         problems = update_progress(observer, client, &mut plan).await?;
     }
@@ -148,13 +149,13 @@ enum PassResult {
 }
 
 /// Imports each unfinished key without one of `problems` whose dealings fit its public key.
-/// The nodes in `restarted_ids` cannot end the pass again.
+/// The nodes in `failed_node_ids` cannot end the pass again.
 async fn import_keys(
     client: &Client,
     plan: &mut Plan,
     dealing_paths: &[PathBuf],
     problems: &BTreeMap<usize, String>,
-    restarted_ids: &BTreeSet<NodeId>,
+    failed_node_ids: &BTreeSet<NodeId>,
     observer: &dyn Observer,
 ) -> Result<PassResult> {
     let (import_keys, _) = collect_import_keys(client, &plan.import).await?;
@@ -217,7 +218,7 @@ async fn import_keys(
         }
         (imported_offsets, failures)
     };
-    let watched_keys = import_keys.iter().filter(|key| !restarted_ids.contains(&key.node_id));
+    let watched_keys = import_keys.iter().filter(|key| !failed_node_ids.contains(&key.node_id));
     let (imported_offsets, failures) = tokio::select! {
         biased;
         result = send_dealings => result,

@@ -18,6 +18,7 @@ use crate::text::format_list;
 use crate::{Error as AdminError, Observer, Outcome};
 
 const IMPORT_KEY_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_MISSED_POLL_COUNT: usize = 3;
 
 /// The answers of all nodes to one step.
 #[derive(Default)]
@@ -68,29 +69,35 @@ pub async fn collect_import_keys(
     Ok((keys.collect(), answers.failures))
 }
 
-/// Returns the first node that shows another import key than in `expected_keys`, as after its restart.
+/// Returns the first node of `expected_keys` that shows another import key, as after its restart, or
+/// none in [`MAX_MISSED_POLL_COUNT`] consecutive polls.
 pub async fn wait_for_lost_import_key(
     client: &Client,
     import: &Import,
     expected_keys: Vec<&SignedImportKey>,
 ) -> NodeId {
-    let is_replacement = |key: &&SignedImportKey| {
-        (expected_keys.iter()).any(|expected| {
-            expected.node_id == key.node_id && expected.public_key != key.public_key
-        })
-    };
+    let mut missed_counts = vec![0; expected_keys.len()];
     loop {
         tokio::time::sleep(IMPORT_KEY_POLL_INTERVAL).await;
-        if let Ok((keys, _)) = collect_import_keys(client, import).await
-            && let Some(key) = keys.iter().find(is_replacement)
-        {
-            return key.node_id;
+        let (keys, _) = collect_import_keys(client, import).await.unwrap_or_default();
+        for (expected, missed_count) in expected_keys.iter().zip(&mut missed_counts) {
+            let shown = keys.iter().find(|key| key.node_id == expected.node_id);
+            *missed_count = if shown.is_some() { 0 } else { *missed_count + 1 };
+            if *missed_count == MAX_MISSED_POLL_COUNT
+                || shown.is_some_and(|key| key.public_key != expected.public_key)
+            {
+                return expected.node_id;
+            }
         }
     }
 }
 
-/// Fails unless every node confirms that it has no import key.
+/// Fails unless every node confirms that it has no import key, or the import is cancelled.
 pub async fn erase_import_keys(client: &Client, import: &Import) -> Result<()> {
+    // I2: a node erases its key when it learns of the cancellation, and then refuses this step.
+    if client.get_cluster_state().is_import_cancelled(&import.compute_id()) {
+        return Ok(());
+    }
     let step = TransferStep::CloseImport(import.compute_id());
     let failures = ask_all_nodes(client, get_first_namespace(import)?, step).await.failures;
     let message = format!(

@@ -188,9 +188,20 @@ async fn wrong_share_or_restarted_holder_fails_only_its_own_keys() {
     assert_eq!([&report["imported_count"], &report["signed_count"]], [1, 60]);
 }
 
-/// `import run` reads the dealings from a FIFO, after it has collected the import keys.
 #[tokio::test(flavor = "multi_thread")]
 async fn run_stops_sending_the_keys_of_a_holder_that_restarts_meanwhile() {
+    let report = kill_holder_during_run(true).await;
+    assert!(report.contains("no file has a dealing for the present import keys"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn run_stops_sending_the_keys_of_a_holder_that_stays_down() {
+    let report = kill_holder_during_run(false).await;
+    assert!(report.contains("import key") && !report.contains("timeout"), "{report}");
+}
+
+/// Returns the report. `import run` reads the dealings from a FIFO, after it has collected the import keys.
+async fn kill_holder_during_run(is_restarted: bool) -> String {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;
     workspace.open_import(&format!("scheme,public_key\n{ECDSA},{}", compute_point(7)));
@@ -203,13 +214,28 @@ async fn run_stops_sending_the_keys_of_a_holder_that_restarts_meanwhile() {
     let mut fifo = File::create(&fifo_path).unwrap();
     fs::rename(path, &fifo_path).unwrap();
     cluster.kill_node(NodeId(1)).await.unwrap();
-    cluster.restart_node(NodeId(1)).await.unwrap();
-    cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+    if is_restarted {
+        cluster.restart_node(NodeId(1)).await.unwrap();
+        cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
+    }
     fifo.write_all(&fs::read(fifo_path).unwrap()).unwrap();
     drop(fifo);
     let (report, message) = check_output(process.wait_with_output().unwrap(), 4, "import run");
     assert!(message.contains("node_id 1 has lost its import key"), "{message}");
-    assert!(report.contains("no file has a dealing for the present import keys"), "{report}");
+    report
+}
+
+/// I2
+#[tokio::test(flavor = "multi_thread")]
+async fn completed_import_succeeds_again_after_its_cancellation() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    workspace.import_secrets(0, &[1], |_| "key".into());
+    let state = ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
+    let import_id = state.get_imports().keys().next().unwrap();
+    workspace.run_command(&format!("import cancel {import_id} {APPROVAL}"));
+    assert_eq!(workspace.run_import(0, "dealings")["signed_count"], 1);
+    workspace.run_command("import close --plan plan");
 }
 
 #[tokio::test(flavor = "multi_thread")]
