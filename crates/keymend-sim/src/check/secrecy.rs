@@ -99,12 +99,18 @@ impl Checker {
 }
 
 fn find_secret(bytes: &[u8], secrets: &BTreeSet<[u8; 32]>) -> Option<usize> {
-    let get_prefix = |secret: &[u8; 32]| usize::from(u16::from_le_bytes([secret[8], secret[9]]));
-    let mut is_prefix = vec![false; 1 << 16];
-    secrets.iter().for_each(|secret| is_prefix[get_prefix(secret)] = true);
-    bytes
-        .array_windows()
-        .position(|window| is_prefix[get_prefix(window)] && secrets.contains(window))
+    // A Bloom filter with one hash. It grows, because the VOLEs of one seed have many secrets.
+    let bit_count = (64 * secrets.len()).max(1 << 16).next_power_of_two();
+    let locate_bit = |secret: &[u8; 32]| {
+        let index = u32::from_le_bytes(secret.as_chunks().0[2]) as usize & (bit_count - 1);
+        (index / 64, 1u64 << (index % 64))
+    };
+    let mut filter = vec![0; bit_count / 64];
+    secrets.iter().map(locate_bit).for_each(|(offset, mask)| filter[offset] |= mask);
+    bytes.array_windows().position(|window| {
+        let (offset, mask) = locate_bit(window);
+        filter[offset] & mask != 0 && secrets.contains(window)
+    })
 }
 
 /// Interpolates the shares of the indexes 1, 2 and 3 at 0, if they are known.
