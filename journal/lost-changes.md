@@ -33,13 +33,13 @@ An ordinary destruction reaches processes that ran at its submission, so its tim
 **A command delivers no destruction that it was not asked for.** A period only helps if somebody uses it, so commands still withhold what they can. A key becomes destroyed on the nodes only during a `key destroy` of that key. The check compares the key's status before and after the whole delivery, so a destruction passes
 if the nodes or the same delivery have its cancellation. No other file matters, so an undelivered cancellation of a lost destruction leaves a scheduled key.
 
-**That does not protect a key whose destruction the restored disks have.** Its holders erase it as soon as all run, so its cancellation must not wait for a withheld change. An [excerpt](#excerpts) delivers it.
-`cluster sync` also compares each key's status in the merged state with that on the nodes after the delivery, and [warns of each cancellation that they lack](bugs/undelivered-cancellation-was-not-reported.md). Other commands warn if a change is withheld.
+**That does not protect a key whose destruction the restored disks have.** Its holders erase it as soon as all run, and its cancellation can wait behind a rotation and a withheld change. Only a stopped holder then keeps the key.
+So `cluster sync` compares each key's status in the merged state with that on the nodes after the delivery, and [warns of each cancellation that they lack](bugs/undelivered-cancellation-was-not-reported.md). Other commands warn if a change is withheld.
 
-**A rotation's entry is no exception.** Before excerpts, withholding it had a cost: the retired operators stay in power, and the new ones can revoke nothing. So one version delivered a rotation with its destructions, and relied on the holders' second period.
+**A rotation is no exception.** Withholding it has a cost: the retired operators stay in power, and the new ones can revoke nothing. So one version delivered a rotation with its destructions, and relied on the holders' second period.
 That [erased cancelled keys](bugs/lost-rotation-erased-a-cancelled-key.md): the cancellation could be withheld or expired, and holders of 0.2.0-alpha.4 count no period. An erasure is permanent, and a withheld rotation is not.
 The check compares the status of every key before and after the certified entries, so an uncommitted cancellation counts for nothing. It withholds each destruction of a key that would become destroyed, or else the rotation that omits its cancellation, and repeats until no such key remains.
-The error names the way out: the new operators repeat `key destroy`, which delivers the rotation, and can then cancel. If the file has the cancellation, the error says not to destroy that key; it arrives with its destruction in one delivery, once the change between them passes. A cancellation without a commit never does: it needs `key enable` again.
+The error names the way out: the new operators repeat `key destroy`, which delivers the rotation, and can then cancel. If the file has the cancellation, the error says not to destroy that key; it arrives with its destruction in one delivery, once the change between them passes. A cancellation without a commit never does: it needs a synchronization with a retired operator's key, and then `key enable`.
 `--discard-withheld` [refuses to delete such a rotation](bugs/discard-deleted-a-withheld-rotation.md).
 
 **A forced destruction needs the nodes' own files.** Without a quorum and without a key, `cluster sync` commits nothing, and offers a destruction that has no entry. A node with a log takes that only if the operators have copied it into its cluster file (T12).
@@ -55,39 +55,31 @@ A record of a change can guard its others, as in `client rotate` and `restore en
 **No restriction is lost with exit code 0.** The command succeeds only if nothing is withheld and every node has the state of the file. That state is the union of both branches, in which a restriction outranks what was made without it (T13).
 The log keeps the certificate of the entry before each destruction, replacement and retirement, so those hold back no earlier change, even an expired one.
 
-## Excerpts
+## Excerpts, which were undone
 
-The log is a chain, so one withheld entry held back every later rotation, and with it all that the new operators had forbidden or cancelled. Five passes of special cases in the command left that open, because no command can change what a node admits.
+The log is a chain, so one withheld entry holds back every later rotation, and with it all that the new operators have forbidden or cancelled. Commit 8fd1d3cf let a node verify certified entries on a copy of its state,
+and take their rotations, prohibitions, policies, schedules and cancellations without the entries (`POST /v1/cluster/excerpt`). Four expected failures passed, and so did the model without its exemption.
 
-**A node verifies certified entries on a copy of its state, and then takes only some of their changes, without the entries** (`select_excerpt`):
+A model tester then found seven regressions in 25 minutes, on real processes:
 
-| Change | Taken |
+| Trigger | Result |
 |---|---|
-| A rotation | Always |
-| A revocation, disabling, freeze, schedule or added policy | Always |
-| A cancellation, or a policy that replaces another | Only with every prohibition and policy of that history, and not if the history ends with the key disabled |
-| Anything else | Never |
+| One node takes a cancellation's excerpt; the holders start later, or run 0.2.0-alpha.4 | `cluster sync` delivers the lost destruction, which spreads. **All 5 holders erase the cancelled key** |
+| The same, and the restored disks have the destruction | The warning to keep a holder stopped is missing, and the key is erased |
+| A minority takes a rotation | `--discard-withheld` deletes its certificate, and neither set of operators can commit |
+| A node misses an excerpt with a rotation and a revocation | It stays `merging` after its start |
+| An excerpt has two rotations | A false `operator_fork` alarm |
+| A narrowing of a client precedes the removal of a policy | Only the removal arrives, and the client signs without a co-signer |
+| The history has a `client rotate` of a frozen client | A schedule arrives without its cancellation, and a healthy key stops signing |
 
-They are then uncommitted changes like forced ones, so no stored format and no peer message changes. The new operators' next entry lists them. `cluster sync` selects the changes that pass the checks of a lost entry, and sends them if anything is withheld.
+**Why it was undone.** The first five have one cause: an excerpt changes the state of some nodes in a way that does not spread, and the command takes the union of the nodes' states for delivered.
+The last two have another: a selection of a history's changes is a state that no operator approved. Repairs would need a state per node in every check, and a spreading of excerpts, which 0.2.0-alpha.4 cannot join.
+The old bug needs a destruction on the restored disks and an ignored warning; the new one erased a key after a plain `cluster sync`. The model could not see this, because all its nodes share one state.
 
-**Argument.** Anyone can post an excerpt, so compare it with what anyone could post before: any prefix of the certified history.
-
-- *No erasure and no fencing.* An excerpt has no destruction and no record of a node. A schedule erases nothing, and each holder counts its period from its own receipt. A rotation can omit a node's later cancellation, exactly as with its entry; an omitted cancellation still prevents the erasure (T6), and the command refuses that rotation.
-- *No fork of the operators.* The rotation has a commit certificate, or a descendant has, so it is one that a prefix delivers too. A rotation that only reached the commit phase is refused.
-- *No grant passes its policy.* A rotation lists the changes that stay valid, and nodes took those from anyone without an entry. That now needs the rotation's own commit, since its excerpt would otherwise open all of them.
-- *A cancellation enables its key only under the prohibitions that precede its certificate.* The node requires them in the same excerpt.
-
-**What it weakens.** A narrowing of a client's permissions is a grant, so no excerpt has it. Two corrupt holders can give a third, which is cut off from all correct nodes, a cancellation without an earlier narrowing. That client then signs with the cancelled key too, as it already does with every other key of those 3.
-Once the new operators commit the rotation without a withheld entry, anyone can post the changes that it lists one by one. That was so before, after a synchronization with a retired key.
-
-**Limits.** The lost history must fit one request of 16 MiB. Nodes of 0.2.0-alpha.4 take no excerpt. A node that was down takes it from the next `cluster sync` or commit, and until then delays every erasure of its keys.
-If the operators made changes after the restore, a cancellation whose destruction is withheld fails the check of its sequence number; the command says so, and the new operators can now repeat it.
-
-| Option | Result |
+| Other option | Result |
 |---|---|
-| Keep the later operators' restrictions like omitted changes | A new stored record, and a cancelled key still would not sign. The retired operators stay in power |
 | Let the new operators sign the attempt that commits their rotation again | Needs a key and a quorum of nodes, and voters refuse an expired rotation or cancellation |
-| Check an excerpt's cancellation against the nodes' sequence numbers | Tried: it follows its withheld destruction, so it always seemed outdated |
+| Count an excerpt as delivered once enough nodes have it | No count suffices while a holder is absent, because the destruction spreads to it |
 
 ## The model test
 
@@ -111,7 +103,7 @@ Adding offline changes and rotations after the restore then found two more bugs,
   Only signed numbers now count for that.
 
 The model then allowed a destruction with a rotation, as the code did. Without that allowance it failed in 120 of 6,000 cases, 3 of them erasures after a cancellation.
-It then exempted the revocations behind a rotation and a withheld change. With excerpts that exemption is gone, and the newest file must cancel every restored destruction.
+It now exempts the revocations behind a rotation and a destruction that can be withheld instead, and requires that the error names the key.
 
 The test has no clocks, no locks, no layouts and no `--discard-withheld`, does not read warnings, and it reproduces the order of `run_sync_pass` instead of calling it. The tests of `undelivered` and `commits` run the real commands.
 
@@ -127,11 +119,14 @@ The test has no clocks, no locks, no layouts and no `--discard-withheld`, does n
 - `cluster sync` completes no destruction, also none that was made with `--offline`. The operator repeats `key destroy`, which delivers the stored change. Until then, the later entries count as uncommitted.
 - A late destruction is erased one period later, and at least 10 s. That includes an offline one with which the nodes start, and one that 3 holders miss while they are down. Each node stores one more receipt per destruction change.
 - A submitter's clock that is behind makes a destruction seem late to holders that have just started. That adds one waiting period, and so does a kill of all nodes just after `key destroy`.
+- A lost rotation, and the revocations of its operators, wait for the repetition of an earlier `key destroy`. To keep that key, the new operators must destroy it and then cancel.
+- A cancellation by the new operators waits for every withheld change before it. Its key does not sign until then. If the restored disks have its destruction, it is erased unless a holder stays stopped.
 - A delayed fencing or retirement that really loses keys needs its command again, or nodes that start with the file.
 - One more stored certificate for each entry with a destruction, a replacement or a retirement.
 
 ## What no rule can do
 
+- A node takes a rotation only with its certificate, or through a retired operator's key. So the new operators' revocations wait while an earlier destruction or replacement is withheld. Delivering a replacement would fence a running node, or lose keys, and no holder can delay a fencing. The new operators stop that node, or repeat `node approve --accept-key-loss`.
 - An older file delivers a grant whose revocation only a newer file has. The newer file ends it in either order.
 - A node that starts with a file takes all of it. That is the operators' way to overrule these checks. All holders then [count a destruction's period again](bugs/start-with-an-older-file-erased-a-key.md).
   They cannot do more. Take two runs with the same disks and the same file: in one a newer file has a cancellation, and in the other none exists, and the destruction is a forced one or the holders just missed it.

@@ -84,8 +84,9 @@ It interrupts no fencing and no layout change; `commits/locks.rs` leaves those l
 
 ## What stays open
 
-Lost entries that are delivered after a new commit fork the log.
+While a lost entry is withheld, a later rotation needs a retired operator's key and must be unexpired, and so must a policy without a certificate. The new operators' revocations wait with that rotation.
+The operator must remove the cause or start the nodes with the file. Lost entries that are delivered after a new commit fork the log.
 
-A lost cancellation is withheld if another key of the same change was disabled since. The command says so, and `key enable` must be repeated.
+A lost cancellation is withheld if it has expired, or if another key of the same change was disabled since. The command says so, and `key enable` must be repeated.
 
 A node or an SDK that is given a file takes all that it has. A file whose incarnations match no running node reaches none, so its restrictions must be repeated by hand.

@@ -4,7 +4,7 @@
 
 **Cause.** An SDK merged every validly signed change of a download.
 
-**Fix.** It takes from a download only what a node takes from a peer. Any other change needs 3 nodes that have shown it on approved connections; one of them is correct, and has it from its own cluster file or an excerpt.
+**Fix.** It takes from a download only what a node takes from a peer. Any other change needs 3 nodes that have shown it on approved connections; one of them is correct, and has it from its own cluster file.
 The first report makes it ask up to 8 nodes at once. The operators' commands had the first half of this rule, so their switch `require_commits` is deleted.
 
 **Cost.** A forced change reaches an SDK after 3 downloads instead of one, and never if fewer than 3 nodes have it. An SDK whose file has no entry of the log still takes every valid change, as a node does.

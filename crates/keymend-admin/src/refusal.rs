@@ -137,8 +137,9 @@ pub enum Refusal {
     RotatedDestruction { key_ids: Vec<KeyId> },
     #[error(
         "it destroys key_id {}, whose cancellation is withheld or follows a withheld change. Do not \
-         destroy that key: both are delivered once the cause of the other changes is removed, \
-         or after a repetition of `keymend key enable`",
+         destroy that key: both are delivered once the cause of the other changes is removed. \
+         If no other change is withheld and the nodes lack a rotation, run `keymend cluster sync` \
+         with the --operator-key of a retired operator, and then repeat `keymend key enable`",
         format_list(key_ids)
     )]
     CancelledDestruction { key_ids: Vec<KeyId> },

@@ -35,9 +35,7 @@ pub use response::{
     KeyPageBody, KeySummaryBody, Outcome, ResponseBody, SignatureBody, derive_public_key,
     describe_mismatch,
 };
-pub use state_page::{
-    ClusterPage, ClusterQuery, Excerpt, STATE_PAGE_BYTES, UploadPage, UploadReceipt,
-};
+pub use state_page::{ClusterPage, ClusterQuery, STATE_PAGE_BYTES, UploadPage, UploadReceipt};
 pub use text::{
     Hex, TweakName, describe_program, extract_pem_block, format_authorization,
     format_derivation_path, format_entity_tag, parse_authorization, parse_derivation_path,

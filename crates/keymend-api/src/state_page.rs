@@ -1,7 +1,7 @@
 //! Pages of cluster state, so that its size never exceeds the limit of a body (T3).
 
+use keymend_types::ClusterId;
 use keymend_types::cluster::SignedChange;
-use keymend_types::{ChangeDigest, ClusterId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -51,16 +51,4 @@ pub struct UploadPage {
 pub struct UploadReceipt {
     /// Goes into the next page.
     pub upload_id: u64,
-}
-
-/// The body of `POST /v1/cluster/excerpt`.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Excerpt {
-    /// The digest of the genesis change.
-    pub cluster_id: ClusterId,
-    /// The certified entries that the node lacks, with their changes.
-    pub history: Vec<SignedChange>,
-    /// The changes of `history` that the node is to take.
-    pub digests: Vec<ChangeDigest>,
 }

@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use keymend_api::{ClusterFile, Excerpt};
+use keymend_api::ClusterFile;
 use keymend_types::cluster::{
-    ChangeCursor, ChangeError, ClusterState, CommitStep, Committer, SignedChange, VoteRequest,
+    ChangeError, ClusterState, CommitStep, Committer, SignedChange, VoteRequest,
 };
 use keymend_types::{ChangeDigest, NodeId};
 
@@ -72,22 +72,6 @@ impl Client {
     ) -> Result<()> {
         let send_request = |request| self.call_node(node_id, request);
         upload_changes(&self.get_cluster_state(), checkpoints, is_selected, send_request).await
-    }
-
-    /// T12: asks `node_id` to take the changes `digests` from what follows `checkpoints` in `state`.
-    #[doc(hidden)]
-    pub async fn upload_excerpt(
-        &self,
-        node_id: NodeId,
-        state: &ClusterState,
-        checkpoints: &[ChangeDigest],
-        digests: &[ChangeDigest],
-    ) -> Result<()> {
-        let page =
-            state.read_log_page(checkpoints, (ChangeCursor::FIRST, None), usize::MAX, |_| true);
-        let (cluster_id, digests) = (state.get_cluster_id(), digests.to_vec());
-        let excerpt = Excerpt { cluster_id, history: page.changes, digests };
-        check_status(&self.call_node(node_id, encode_post("/v1/cluster/excerpt", &excerpt)).await?)
     }
 
     /// Executes [`CommitStep::Send`] for an attempt that follows `state`, and returns the next step.

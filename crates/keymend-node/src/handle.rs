@@ -56,7 +56,6 @@ pub(crate) enum Command {
     SubmitChanges(Vec<SignedChange>, MergeReply),
     SubmitStagedChanges(u64, MergeReply),
     ForceChanges(Vec<SignedChange>, MergeReply),
-    MergeExcerpt(Vec<SignedChange>, MergeReply),
     GetVotingSnapshot(oneshot::Sender<(Arc<ClusterState>, u64)>),
     RecordVote(Box<CheckedRequest>, oneshot::Sender<VoteResponse>),
 }
@@ -201,14 +200,6 @@ impl NodeHandle {
         changes: Vec<SignedChange>,
     ) -> Result<MergeOutcome, RequestError> {
         self.run_merge(|reply| Command::ForceChanges(changes, reply)).await
-    }
-
-    /// Like [`Self::submit_changes`], for the result of [`ClusterState::select_excerpt`] (T12).
-    pub(crate) async fn merge_excerpt(
-        &self,
-        changes: Vec<SignedChange>,
-    ) -> Result<MergeOutcome, RequestError> {
-        self.run_merge(|reply| Command::MergeExcerpt(changes, reply)).await
     }
 
     /// Returns the state and the Unix time with which another thread checks a request for a vote.

@@ -390,13 +390,6 @@ impl Node {
         step
     }
 
-    /// T12: like [`Self::start_merge`], for the result of [`ClusterState::select_excerpt`].
-    pub fn start_excerpt_merge(&mut self, changes: Vec<SignedChange>) -> link::MergeStep {
-        let step = link::start_merge(&mut self.context, link::ChangeSource::Excerpt, changes);
-        self.dispatch_events_and_messages();
-        step
-    }
-
     /// Continues the merge of [`Self::start_merge`] after its job.
     pub fn finish_merge(&mut self, merge: link::FinishedMerge) -> link::MergeStep {
         let step = link::finish_merge(&mut self.context, merge);

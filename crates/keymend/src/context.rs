@@ -71,6 +71,16 @@ impl Context {
 
     /// Merges the state of the reachable nodes, unless `is_offline`.
     pub async fn open_session(&self, is_offline: bool) -> Result<Session> {
+        self.open_session_with(self.create_anonymous_client()?, is_offline).await
+    }
+
+    /// Opens a session whose client never writes the cluster file, and so restores no discarded change.
+    pub async fn open_discarding_session(&self) -> Result<Session> {
+        let client = Client::new(self.load_state()?, None, self.get_client_options());
+        self.open_session_with(client, false).await
+    }
+
+    async fn open_session_with(&self, client: Client, is_offline: bool) -> Result<Session> {
         let (output, key_path) = (self.output, self.get_client_key_path());
         let options = SessionOptions {
             is_offline,
@@ -83,7 +93,7 @@ impl Context {
             handle_note: Arc::new(move |note| output.print_note(note)),
             ..SessionOptions::default()
         };
-        let mut session = Session::open(self.create_anonymous_client()?, options).await?;
+        let mut session = Session::open(client, options).await?;
         // Only the commands that have this option look for waiting hosts.
         session.overrides.skip_host_check = true;
         Ok(session)

@@ -105,7 +105,9 @@ impl Session {
             return CheckedEntries { predecessors, items, withheld, withheld_rotation: None };
         }
         let overridden = list_overridden_entries(&node_state);
-        let has_diverged = has_diverged(state, &node_state);
+        let has_diverged = state.get_log_heads().len() > 1
+            || node_state.list_uncommitted_changes().any(|(other, _)| !state.is_committed(&other))
+            || (node_state.get_changes().keys()).any(|key| !state.get_changes().contains_key(key));
         for signed in entries {
             let (digest, Ok(entry)) = (signed.compute_digest(), signed.parse_entry()) else {
                 continue;
@@ -173,14 +175,7 @@ impl Session {
     }
 }
 
-/// Returns whether `node_state` has changes that the entries of the merged `state` did not follow.
-pub(super) fn has_diverged(state: &ClusterState, node_state: &ClusterState) -> bool {
-    state.get_log_heads().len() > 1
-        || node_state.list_uncommitted_changes().any(|(other, _)| !state.is_committed(&other))
-        || (node_state.get_changes().keys()).any(|key| !state.get_changes().contains_key(key))
-}
-
-pub(super) fn list_overridden_entries(state: &ClusterState) -> BTreeSet<ChangeDigest> {
+fn list_overridden_entries(state: &ClusterState) -> BTreeSet<ChangeDigest> {
     let mut entries = BTreeSet::new();
     for change in state.get_changes().values().filter_map(|signed| signed.parse_body().ok()) {
         entries.extend(change.get_records().iter().filter_map(|record| match record {

@@ -10,7 +10,6 @@ mod delivery;
 mod effects;
 mod entries;
 mod evidence;
-mod excerpt;
 mod exposure;
 mod fencing;
 mod publication;

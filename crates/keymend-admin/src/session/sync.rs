@@ -65,13 +65,7 @@ impl Session {
         previous: &ClusterState,
         intent: Intent<'_>,
     ) -> (Delivery, Result<()>) {
-        let (mut session, mut file_changes) = (self.clone(), self.check_file_changes(intent).await);
-        if self.deliver_excerpt(&file_changes).await
-            && let Ok(renewed) = self.query_nodes().await
-        {
-            file_changes = renewed.check_file_changes(intent).await;
-            session = renewed;
-        }
+        let (mut session, file_changes) = (self.clone(), self.check_file_changes(intent).await);
         let mut commit_result = Ok(());
         if !keys.is_empty() && !session.precedes_log() {
             commit_result = session.commit_file_changes(&file_changes, None, intent, keys).await;

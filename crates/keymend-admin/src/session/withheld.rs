@@ -294,8 +294,9 @@ impl Session {
             };
             self.report_warning(format_args!(
                 "the cancellation of the destruction of key_id {key_id} is NOT IN FORCE, so \
-                 {consequence}. Run `keymend cluster sync`, and if that does not deliver the \
-                 cancellation, repeat `keymend key enable`"
+                 {consequence}. Deliver each withheld change, or run `keymend cluster sync` with the \
+                 --operator-key of an operator that the nodes have, who is a retired one if they \
+                 lack a rotation. If the cancellation itself is withheld, repeat `keymend key enable`"
             ));
         }
     }

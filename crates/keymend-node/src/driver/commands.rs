@@ -88,10 +88,6 @@ impl Driver {
                 let step = self.node.start_merge(changes, true);
                 self.queue_merge_reply(step, reply);
             }
-            Command::MergeExcerpt(changes, reply) => {
-                let step = self.node.start_excerpt_merge(changes);
-                self.queue_merge_reply(step, reply);
-            }
             Command::FinishMerge(merge, reply) => {
                 let step = self.node.finish_merge(*merge);
                 self.queue_merge_reply(step, reply);

@@ -10,7 +10,7 @@ use axum::http::header::{DATE, ETAG, IF_NONE_MATCH};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use keymend_api::{
-    ClusterFile, ClusterPage, ClusterQuery, Excerpt, STATE_PAGE_BYTES, UploadPage, UploadReceipt,
+    ClusterFile, ClusterPage, ClusterQuery, STATE_PAGE_BYTES, UploadPage, UploadReceipt,
     decode_json, format_entity_tag, quote_value,
 };
 use keymend_protocol::api::{KeyPresence, NodeStatus};
@@ -154,29 +154,6 @@ pub(super) async fn upload_page(
         force_refused_changes(&node, &caller, outcome).await?;
     }
     Ok(Json(UploadReceipt { upload_id }))
-}
-
-/// Takes rotations, prohibitions and cancellations from certified entries, without those entries.
-#[utoipa::path(
-    post,
-    path = "/v1/cluster/excerpt",
-    request_body = Excerpt,
-    responses((status = NO_CONTENT), HttpError),
-)]
-pub(super) async fn submit_excerpt(
-    State(node): State<NodeHandle>,
-    Extension(caller): Extension<Arc<Caller>>,
-    RawBody(body): RawBody,
-) -> Result<StatusCode, HttpError> {
-    let Excerpt { cluster_id, history, digests } =
-        caller.run_on_thread(move || decode_json(&body)).await?;
-    let page = UploadPage { cluster_id, changes: history, upload_id: None, is_last: true };
-    let (page, checker) = verify_page(&node, &caller, move || Ok(page)).await?;
-    let select_changes =
-        move || checker.get_cluster_state().select_excerpt(&page.changes, &digests);
-    let changes = caller.run_on_thread(select_changes).await;
-    check_outcome(&node.merge_excerpt(changes).await?)?;
-    Ok(StatusCode::NO_CONTENT)
 }
 
 /// T12: takes the refused changes of `outcome` from the node's cluster file, if one of them lacks only

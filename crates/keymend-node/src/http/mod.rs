@@ -40,7 +40,6 @@ pub(crate) fn create_router(node: NodeHandle) -> Router {
             "/v1/cluster/fencings",
             post(fencings::announce_fencing).layer(Extension(fencings::Announcements::default())),
         )
-        .route("/v1/cluster/excerpt", post(cluster::submit_excerpt))
         .route("/v1/cluster/omitted", get(cluster::get_omitted_changes))
         .route("/v1/cluster/pages", post(cluster::upload_page))
         .route(

@@ -38,7 +38,6 @@ use super::{cluster, fencings, keys, proposals, votes};
         cluster::get_cluster,
         cluster::get_omitted_changes,
         cluster::submit_changes,
-        cluster::submit_excerpt,
         cluster::upload_page,
         fencings::announce_fencing,
         proposals::list_proposals,

@@ -21,8 +21,6 @@ pub(crate) enum ChangeSource {
     Submitter,
     /// T12: the node's own cluster file, which forces them.
     ClusterFile,
-    /// T12: [`ClusterState::select_excerpt`], whose changes are certified and so never expire.
-    Excerpt,
     Link(LinkId),
 }
 
@@ -70,7 +68,6 @@ struct MergeRules {
     history_admission: Admission,
     sender: Option<(NodeId, PublicKey)>,
     is_serving: bool,
-    is_excerpt: bool,
 }
 
 impl MergeJob {
@@ -94,7 +91,6 @@ impl MergeRules {
             history_admission: select_admission(context, link_id),
             sender: link_id.and_then(|link_id| find_sender(context, link_id)),
             is_serving: context.state == NodeState::Serving,
-            is_excerpt: matches!(source, ChangeSource::Excerpt),
         }
     }
 
@@ -122,9 +118,6 @@ impl MergeRules {
     /// T10: anyone can open a link, so its changes are a submission until this node's own state approves
     /// the link's key. That includes a node that awaits its approval, since it spreads them later.
     fn apply_changes(&self, state: &mut ClusterState, changes: &[SignedChange]) -> MergeOutcome {
-        if self.is_excerpt {
-            return state.merge_changes(changes);
-        }
         let mut accepted = Vec::new();
         if !is_sender_approved(state, self.sender) {
             let outcome =

@@ -36,9 +36,9 @@ pub use layout::{
     count_placeable, has_quorum,
 };
 pub use log::{
-    Admission, Attempt, Ballot, CheckedRequest, CommitError, CommitStep, Committer, Conflict,
-    ExcerptKind, Lock, LogEntry, MAX_CHECKPOINT_COUNT, SuccessorPriority, VotePhase, VoteRecord,
-    VoteRefusal, VoteRequest, VoteResponse, Voters,
+    Admission, Attempt, Ballot, CheckedRequest, CommitError, CommitStep, Committer, Conflict, Lock,
+    LogEntry, MAX_CHECKPOINT_COUNT, SuccessorPriority, VotePhase, VoteRecord, VoteRefusal,
+    VoteRequest, VoteResponse, Voters,
 };
 pub use paging::{ChangeCursor, ChangePage};
 pub use planner::{estimate_moved_fraction, plan_layout};

@@ -99,7 +99,7 @@ async fn check_namespace_spelling(
     ensure!(
         has_keys,
         Failure::Incomplete(format!(
-            "namespace {name} is frozen, but no client and no listed key has it, and the similar \
+            "no client and no listed key has the namespace {name}, and the similar \
              namespace {similar} is NOT frozen by this command; check the spelling"
         ))
     );
@@ -151,7 +151,13 @@ impl Arguments {
         let scope = match self.command {
             Command::Key { key_id: KeyReference::Id(key_id) } => PolicyScope::Key(key_id),
             Command::Namespace { namespace } => {
-                check_namespace_spelling(context, &session, namespace).await?;
+                if let Err(error) = check_namespace_spelling(context, &session, namespace).await {
+                    if result.is_ok() {
+                        return Err(error);
+                    }
+                    context.output.print_note(format_args!("warning: {error}"));
+                    return result;
+                }
                 PolicyScope::Namespace(namespace)
             }
             _ => return result,

@@ -207,18 +207,7 @@ pub(super) async fn sync_file(
     let (mut merged, now_ms) = (file.clone(), get_unix_time_ms());
     merged.merge_history(&nodes.list_portable_changes(), Admission::Pending);
     let session = open_session(&merged, stopped);
-    let mut checked =
-        session.select_deliverable_changes(open_session(nodes, stopped), intent).await;
-    if let Some(node_session) =
-        checked.node_session.as_ref().filter(|_| !checked.withheld.is_empty())
-        && let digests = session.check_excerpt(node_session).await
-        && !digests.is_empty()
-    {
-        let deliverable = node_session.get_state().list_portable_changes();
-        nodes.merge_submission_at(&deliverable, now_ms, Admission::Pending);
-        nodes.merge_changes(&nodes.select_excerpt(&merged.list_portable_changes(), &digests));
-        checked = session.select_deliverable_changes(open_session(nodes, stopped), intent).await;
-    }
+    let checked = session.select_deliverable_changes(open_session(nodes, stopped), intent).await;
     let node_session = checked.node_session.as_ref().unwrap();
     let mut deliver_state = |state: &ClusterState| {
         nodes.merge_submission_at(&state.list_portable_changes(), now_ms, Admission::Pending);

@@ -7,7 +7,7 @@ mod fixture;
 use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_crypto::THRESHOLD;
-use keymend_types::cluster::{Admission, ClusterState, KeyStatus, Permission};
+use keymend_types::cluster::{ClusterState, KeyStatus, Permission};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -108,9 +108,27 @@ fn compute_model(actions: &[Action]) -> BTreeMap<Subject, (BTreeSet<Permission>,
 }
 
 /// Returns whether the nodes can refuse the operators of an action of `history` from `backup_index` on:
-/// a `later` rotation has retired them, or their own rotation omits a `later` cancellation.
+/// a `later` rotation has retired them, or their own rotation follows a replacement, a destruction
+/// without a deliverable cancellation, or a grant that a `later` action can outdate.
 fn may_lack_operators(history: &[Action], backup_index: usize, later: &[Action]) -> bool {
     let (restored, lost) = history.split_at(backup_index);
+    let is_replacement =
+        |action: &Action| matches!(action, Action::Replace | Action::ReplaceWithKeyLoss);
+    // The last action can be offline, and then cancels no committed destruction.
+    let may_stay_destroyed = || {
+        let model = compute_model(&history[..history.len() - 1]);
+        model.get(&Subject::Key(0)).is_some_and(|(_, action)| *action == Action::Destroy)
+            || history.last() == Some(&Action::Destroy)
+    };
+    let may_be_withheld = |action: &Action| match action {
+        Action::Replace | Action::ReplaceWithKeyLoss => true,
+        Action::Destroy => {
+            !later.is_empty() || history.iter().any(is_replacement) || may_stay_destroyed()
+        }
+        Action::Disable(_) | Action::SetPermissions([]) | Action::Rotate => false,
+        _ => !later.is_empty(),
+    };
+    let rotation_index = lost.iter().rposition(|action| *action == Action::Rotate);
     let is_cancellation = |action: &Action| {
         matches!(
             action,
@@ -119,7 +137,9 @@ fn may_lack_operators(history: &[Action], backup_index: usize, later: &[Action])
     };
     let may_omit_cancellation =
         restored.contains(&Action::Destroy) && later.iter().any(is_cancellation);
-    later.contains(&Action::Rotate) || (lost.contains(&Action::Rotate) && may_omit_cancellation)
+    later.contains(&Action::Rotate)
+        || (rotation_index.is_some() && may_omit_cancellation)
+        || lost[..rotation_index.unwrap_or(0)].iter().any(may_be_withheld)
 }
 
 /// Returns the property that the case of `seed` violates, and a description of that case.
@@ -191,11 +211,6 @@ async fn check_case(initial_state: &ClusterState, seed: u64) -> Result<(), (&str
             !is_destroyed(&nodes) || is_destroyed(&previous) || was_destroyed,
             "no key is destroyed after a cancellation",
         )?;
-        let is_cancelled = later.is_empty() && !ends_offline && !was_destroyed;
-        check(
-            !is_destroyed(&nodes) || !has_used_newest || !is_cancelled,
-            "the newest file cancels a restored destruction",
-        )?;
         check(!has_status(&nodes) || has_status(&previous), "no key becomes destroyed unasked")?;
         let lacks_destruction = file_index == newest_index && was_destroyed && !has_status(&nodes);
         let is_key_named = result.is_err_and(|text| text.contains(&get_key_id(0).to_string()));
@@ -260,34 +275,4 @@ fn lost_changes_match_the_model_in_any_order() {
         violations.entry(property).or_insert((0, description)).0 += 1;
     }
     assert!(violations.is_empty(), "violated, with the count and the first case: {violations:#?}");
-}
-
-/// T12: anyone can post an excerpt, with any selection of the history.
-#[test]
-fn excerpt_needs_certificates_and_permits_nothing_without_the_prohibitions() {
-    let (mut nodes, mut unix_ms) = (build_initial_state(), get_unix_time_ms() - LIFETIME_MS / 2);
-    assert!(apply_action(&mut nodes, Action::Schedule, false, &mut unix_ms));
-    let mut file = nodes.clone();
-    let grant = Action::SetPermissions(&[Permission::Create, Permission::Read, Permission::Sign]);
-    let actions = [Action::Destroy, Action::SetPolicy, grant, Action::Enable, Action::Rotate];
-    let [destruction, policy, grant, enabling, rotation] = actions.map(|action| {
-        let previous = file.clone();
-        assert!(apply_action(&mut file, action, false, &mut unix_ms));
-        *file.get_changes().keys().find(|key| !previous.get_changes().contains_key(key)).unwrap()
-    });
-    let (history, mut uncertified) = (file.list_portable_changes(), file.list_portable_changes());
-    uncertified.iter_mut().filter(|item| item.is_entry()).for_each(|entry| entry.approvals.clear());
-    let all = [destruction, policy, grant, enabling, rotation];
-    for (history, digests, expected) in [
-        (&history, &all[..], &[policy, enabling, rotation][..]),
-        (&history, &[enabling, rotation], &[rotation]),
-        (&uncertified, &all, &[policy]),
-    ] {
-        let excerpt = nodes.select_excerpt(history, digests);
-        let actual = BTreeSet::from_iter(excerpt.iter().map(|signed| signed.compute_digest()));
-        assert_eq!(actual, BTreeSet::from_iter(expected.iter().copied()));
-    }
-    nodes.merge_changes(&nodes.select_excerpt(&history, &[rotation]));
-    let carried = [destruction, grant].map(|digest| file.get_changes()[&digest].clone());
-    assert_eq!(nodes.merge_history(&carried, Admission::Pending).accepted, []);
 }

@@ -156,9 +156,7 @@ impl ClusterState {
             // T6: the new quorum can approve an omitted change of an earlier release again.
             return Ok(self.chain.get_newest_link().authorize_change(digest, signed).is_ok());
         }
-        // A rotation from an excerpt lists changes whose earlier prohibitions this state can lack.
-        let is_carried = self.is_carried(digest) && self.is_committed(&self.get_operator_link());
-        if admission == Admission::All || self.log.is_empty() || is_carried {
+        if admission == Admission::All || self.log.is_empty() || self.is_carried(digest) {
             return Ok(true);
         }
         let change = signed.parse_body()?;

@@ -6,7 +6,6 @@
 mod admission;
 mod committer;
 mod entry;
-mod excerpt;
 mod request;
 mod rules;
 mod voter;
@@ -17,7 +16,6 @@ use std::collections::BTreeSet;
 pub use admission::Admission;
 pub use committer::{CommitError, CommitStep, Committer};
 pub use entry::{LogEntry, VotePhase};
-pub use excerpt::ExcerptKind;
 pub use request::{CheckedRequest, Lock, VoteRefusal, VoteRequest, VoteResponse};
 use rpds::VectorSync;
 pub use rules::{Attempt, Ballot, Conflict};

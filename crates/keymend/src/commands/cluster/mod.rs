@@ -94,7 +94,8 @@ async fn sync_cluster(
 ) -> Result<()> {
     let keys = Vec::from_iter(key_path.map(PrivateKey::load_operator_key).transpose()?);
     if discards_withheld
-        && let Some(reasons) = context.open_session(false).await?.discard_withheld_changes().await?
+        && let Some(reasons) =
+            context.open_discarding_session().await?.discard_withheld_changes().await?
     {
         context.output.print_note(format_args!("Discarded. {reasons}."));
     }

@@ -81,6 +81,19 @@ async fn freeze_of_a_mistyped_namespace_names_the_similar_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn freeze_of_a_mistyped_namespace_reports_its_incomplete_delivery() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let enrollment = build_enrollment(&workspace, "vendor");
+    workspace.run_command(&format!("{enrollment} --namespace hot {APPROVAL}"));
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    let (_, message) = workspace.run_with_code(4, &format!("freeze namespace hto {FIRST_KEY}"));
+    for expected in ["hot is NOT frozen", "`keymend cluster sync` checks again"] {
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn status_names_the_kind_of_an_alarm() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;
