@@ -44,11 +44,13 @@ pub(super) enum Refusal {
 impl Candidate {
     /// Returns how many prepared versions `entry` may have, this one included.
     ///
-    /// `known_refreshes` are those that its plan names.
+    /// `known_refreshes` are those that its plan names. This node would confirm no version for which
+    /// `needs_replacement` holds.
     pub(super) fn check_admission(
         &self,
         entry: &KeyEntry,
         known_refreshes: &[RecordDigest],
+        needs_replacement: impl Fn(VersionId) -> bool,
         limits: &Limits,
     ) -> Result<usize, Refusal> {
         let floor = entry.get_floor();
@@ -73,7 +75,11 @@ impl Candidate {
         let remainder = limits.committed_versions_per_key.saturating_sub(elsewhere.len());
         let allowance = (remainder / 2).max(MIN_LAYOUT_ALLOWANCE);
         let allowance = if self.can_use_reserve { allowance } else { allowance / 2 };
-        let committed_count = in_layout.iter().filter(|held| held.certificate.is_some()).count();
+        let committed = in_layout.iter().filter(|held| held.certificate.is_some());
+        let committed_count = committed.clone().count();
+        // V7: repairs pass no admission, and must not take the room of the dealing that they require.
+        let replaced = committed.filter(|held| self.can_use_reserve && needs_replacement(held.id));
+        let allowance = allowance + replaced.count().min(MIN_LAYOUT_ALLOWANCE);
         // A prepared version needs no further admission to become committed, so it counts too.
         match allowance.saturating_sub(committed_count) {
             0 => Err(Refusal::LimitReached(committed_count)),

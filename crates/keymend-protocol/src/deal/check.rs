@@ -313,12 +313,15 @@ impl Lifecycle {
             }
         };
         let Some(entry) = context.keys.get_latest(&key_id) else { return Ok(1) };
-        candidate.check_admission(entry, known_refreshes, &context.limits).map_err(|refusal| {
-            create_version_conflict(format!(
-                "node_id {} refuses a version of key_id {key_id}: {refusal}",
-                context.id
-            ))
-        })
+        let needs_replacement = |id| self.dealings.may_predate_floor(context, key_id, id);
+        candidate
+            .check_admission(entry, known_refreshes, needs_replacement, &context.limits)
+            .map_err(|refusal| {
+                create_version_conflict(format!(
+                    "node_id {} refuses a version of key_id {key_id}: {refusal}",
+                    context.id
+                ))
+            })
     }
 }
 

@@ -17,7 +17,7 @@ use crate::cluster::Holders;
 use crate::event::{Event, ResharingSource};
 use crate::flow::RequestStamp;
 use crate::key::{
-    Certificate, CertifiedRecord, Claim, Endorsement, HeldVersion, KeyRecord, find_index,
+    Certificate, CertifiedRecord, Claim, Endorsement, HeldVersion, KeyRecord, Stage, find_index,
 };
 use crate::lifecycle::Lifecycle;
 use crate::reconcile::Reconciler;
@@ -361,6 +361,7 @@ impl Lifecycle {
     pub(super) fn handle_dealing_refusal(
         &mut self,
         context: &mut Context,
+        reconciler: &Reconciler,
         sender: NodeId,
         dealing_id: DealingId,
         mut error: RequestError,
@@ -383,7 +384,28 @@ impl Lifecycle {
             if !error.code.is_retryable() {
                 error.code = ErrorCode::Unavailable;
             }
+            let is_conflict = error.code == ErrorCode::VersionConflict;
             self.fail_dealing(context, dealing_id, error);
+            // V7: a recipient at its limit of versions refuses every dealing until one of them settles.
+            if let Purpose::Reshare(Resharing {
+                parent,
+                reason: Reason::Supersede,
+                highest: Some(_),
+                ..
+            }) = &plan.purpose
+                && is_conflict
+                && parent.certificate.get_stage() == Stage::Committed
+                && reconciler.can_settle(context, &parent.record.key_id, parent)
+            {
+                let CertifiedRecord { record, certificate } = parent.clone();
+                self.settle_version(
+                    context,
+                    reconciler,
+                    record,
+                    Some(certificate),
+                    Waiters::default(),
+                );
+            }
         }
     }
 

@@ -251,7 +251,7 @@ impl Lifecycle {
                 self.count_seed_vote(context, sender, dealing_id, result)
             }
             DealMessage::Refused(dealing_id, error) => {
-                self.handle_dealing_refusal(context, sender, dealing_id, error)
+                self.handle_dealing_refusal(context, reconciler, sender, dealing_id, error)
             }
         }
     }

@@ -6,7 +6,7 @@ use keymend_crypto::Scheme;
 use keymend_protocol::api::KeyState;
 use keymend_protocol::api::Operation;
 use keymend_protocol::deal::DealMessage;
-use keymend_protocol::key::Stage;
+use keymend_protocol::key::{HeldVersion, Stage};
 use keymend_protocol::message::Message;
 use keymend_protocol::repair::RepairMessage;
 use keymend_protocol::settle::Step;
@@ -123,4 +123,68 @@ fn key_converges_when_its_holders_together_have_more_refreshes_than_the_limit() 
     assert_eq!(count_versions(&cluster), [2, 2, 1, 1, 1]);
     cluster.clear_frame_hook();
     cluster.wait_until("one version remains", |cluster| count_versions(cluster) == [1; 5]);
+}
+
+/// V3, V7: the highest version has one share, and its holder refuses every further dealing.
+#[test]
+fn key_converges_through_a_lower_version_when_a_holder_is_at_the_limit() {
+    assert_convergence_at_the_version_limit(false);
+}
+
+/// V7: that holder also refuses to confirm any of its versions, because it has repaired one.
+#[test]
+fn key_converges_when_repairs_have_taken_a_holder_to_the_limit() {
+    assert_convergence_at_the_version_limit(true);
+}
+
+fn assert_convergence_at_the_version_limit(has_repaired_rival: bool) {
+    let limits = Limits { committed_versions_per_key: 4, ..Limits::default() };
+    let (mut cluster, key_ids) = start_with_keys(limits, 1);
+    let (key_id, holders) = (key_ids[0], cluster.get_holders(key_ids[0]));
+    cluster.run_for(SECOND);
+    let backups = holders.map(|holder| cluster.snapshot_disk(holder));
+    let restore_disks = |cluster: &mut Cluster, first: &[&HeldVersion], common: &[HeldVersion]| {
+        for (index, backup) in backups.iter().enumerate() {
+            let mut disk = backup.clone();
+            let entry = Arc::make_mut(disk.entries.get_mut(&key_id).unwrap());
+            entry.versions.extend(first.iter().filter(|_| index == 0).map(|held| (*held).clone()));
+            entry.versions.extend(common.get(index).cloned());
+            entry.versions.sort_by_key(|held| held.id);
+            entry.has_repaired_rival = has_repaired_rival && index == 0 && !common.is_empty();
+            cluster.restore_disk(holders[index], &disk);
+        }
+        cluster.wait_until_ready();
+    };
+    let wait_for_commit = |cluster: &mut Cluster, is_refresh: bool| {
+        let get_highest = |cluster: &Cluster, holder| {
+            cluster.get_stored_entry(holder, key_id).unwrap().versions.last().unwrap().clone()
+        };
+        cluster.wait_until("all holders commit a version", |cluster| {
+            holders.map(|holder| get_highest(cluster, holder)).iter().all(|held| {
+                held.get_stage() == Stage::Committed && held.record.is_refresh() == is_refresh
+            })
+        });
+        holders.map(|holder| get_highest(cluster, holder))
+    };
+    let commit_refresh = |cluster: &mut Cluster| {
+        restore_disks(cluster, &[], &[]);
+        let request = cluster.create_request(Operation::RefreshKey(key_id));
+        cluster.send_request(holders[0], request);
+        wait_for_commit(cluster, true)[0].clone()
+    };
+    drop_messages(&mut cluster, |_, _, message| {
+        matches!(get_step(message), Some(Step::Confirm(_)))
+    });
+    let [first, second] = [(); 2].map(|()| commit_refresh(&mut cluster));
+    restore_disks(&mut cluster, &[&second], &[]);
+    let common = wait_for_commit(&mut cluster, false);
+    let highest = commit_refresh(&mut cluster);
+    assert!(highest.id > common[0].id);
+    cluster.clear_frame_hook();
+    restore_disks(&mut cluster, &[&first, &second, &highest], &common);
+    cluster.wait_until("one version remains", |cluster| {
+        holders.iter().all(|holder| {
+            matches!(list_versions(cluster, *holder, key_id)[..], [(_, Stage::Settled)])
+        })
+    });
 }

@@ -1,0 +1,24 @@
+# A holder at its limit of versions kept a restored key from settling
+
+**Found by** the simulator: seed 1478 failed K6 at 1ac2a7a1, with a limit of 4 unsettled versions and 1 prepared one. The defaults are 28 and 8.
+
+**Symptom.** After a restore of all 5 holders, they dealt above the row concurrently, over delayed links, and evicted each other's prepared shares. Several versions were committed by some of them. None settled, although all 5 had one of them. The key kept its older shares.
+
+**Cause.** The highest version had 2 shares, so the holders only tried to supersede it. One holder had 5 unsettled versions, and refused each new dealing.
+
+1. Nobody tried to settle a lower version, which would have freed that room.
+2. That holder had exceeded the limit by repairs, which pass no admission. After those repairs it also refused to confirm the common version, and demanded a new dealing (V7), which it then refused.
+
+These rules are older than the fair queue and the renewal of secrets, which such dealings do not pass. By reading, later changes only altered the seed's timing; it was not bisected.
+
+**Fix.**
+
+1. When a recipient refuses a superseding dealing as a conflict, its coordinator tries to settle the dealing's parent, if that is committed and below the highest version. This alone did not fix the seed.
+2. A holder admits one further version for each that it would not confirm, at most 4, and only from a fellow holder that supersedes or moves the key.
+
+**Argument.** Any node, also a corrupt one, could already drive any committed version. The holders' checks before they confirm are unchanged, so the first part adds no reachable state.
+The limit bounds only an entry's size, and the checks of an admitted version are unchanged. A layout has at most 4 more versions, and a newer layout still gets at least 4, so a drain has room.
+
+**Limit.** Enough interrupted dealings still exhaust any limit, and the key then needs a drain. The simulator's last phase does not drain, and was not changed.
+
+**Tests.** `limits::key_converges_through_a_lower_version_when_a_holder_is_at_the_limit` and `limits::key_converges_when_repairs_have_taken_a_holder_to_the_limit`. Each fails without its part.
