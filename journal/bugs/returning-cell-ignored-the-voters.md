@@ -6,7 +6,7 @@
 
 **Fix.** If a whole cell restarts, it waits up to 2.5 s for a majority of the voters, which shares a node with every commit quorum. Otherwise it serves with the alarm `started_without_voters`.
 Only the member with the lowest ID dials the voters, and the others start when it serves. With all members dialing, 1,000 nodes would open 64,000 links after a power loss.
-A node without keys does not wait, so the first start of a cluster raises no alarm.
+A [first start](keyless-disk-counted-as-a-first-start.md) does not wait, so a new cluster raises no alarm.
 
 **Why the voters are not required by default.** `start_quorum = "cluster"` does that, and then no node starts while half of the cluster is down. A cell in a partition receives the same messages as one whose
 other cells are down, which must sign (P4). Requiring the voters only if the whole cell starts fails too: that cell would not return from its own power loss. So **a longer partition still misses the revocation.**

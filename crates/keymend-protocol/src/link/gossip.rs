@@ -398,9 +398,18 @@ fn count_merges(context: &Context) -> Vec<CellMerge> {
 }
 
 /// Returns whether this node's cell is one of several, and none of its members serves.
+///
+/// After a restart, a member that does not wait for the voters counts only once it has finished its
+/// round, which needs a serving majority.
 fn is_whole_cell_starting(context: &Context) -> bool {
     let is_serving = |peer: &NodeId| {
-        context.links.find_link(*peer).is_some_and(|link| link.report.condition.is_serving)
+        context.links.find_link(*peer).is_some_and(|link| {
+            let condition = &link.report.condition;
+            condition.is_serving
+                && (condition.has_checked_catalog
+                    || !context.gossip.start_check.is_restart
+                    || startup::waits_for_voters(context, *peer))
+        })
     };
     let (cell_peers, gossip_peers) = (&context.links.cell_peers, &context.links.gossip_peers);
     let has_other_cell = !cell_peers.is_empty() && !gossip_peers.is_subset(cell_peers);
@@ -409,7 +418,7 @@ fn is_whole_cell_starting(context: &Context) -> bool {
 
 /// T3: returns the voters that a restarted cell lacks, unless it has merged with a majority of them.
 fn find_missing_voters(context: &Context) -> Option<Vec<NodeId>> {
-    let is_restart = context.gossip.start_check.has_stored_keys && is_whole_cell_starting(context);
+    let is_restart = context.gossip.start_check.is_restart && is_whole_cell_starting(context);
     let voters = context.cluster.get_voters().filter(|_| is_restart)?;
     let merge = startup::count_voter_merges(context, voters, &list_merged_peers(context));
     (merge.missing_count > 0).then_some(merge.unmerged_nodes)
@@ -419,7 +428,9 @@ fn find_missing_voters(context: &Context) -> Option<Vec<NodeId>> {
 /// start when it serves.
 fn dial_missing_voters(context: &mut Context) {
     let mut lower_peers = context.links.cell_peers.range(..context.id);
-    if !lower_peers.any(|peer| context.is_responsive(*peer)) {
+    if !lower_peers
+        .any(|peer| context.is_responsive(*peer) && startup::waits_for_voters(context, *peer))
+    {
         let mut voters = find_missing_voters(context).unwrap_or_default();
         voters.retain(|voter| !context.links.is_permanent(*voter));
         voters.into_iter().for_each(|voter| keep_on_demand_link(context, voter));

@@ -1,6 +1,6 @@
 //! T3: what a starting node, whose disk may be old, needs before it serves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keymend_crypto::THRESHOLD;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,10 @@ use crate::event::Event;
 use crate::message::Message;
 use crate::reconcile::ReconcileMessage;
 use crate::repair::RepairMessage;
-use crate::{BootId, Context, Instant, NodeId, StateDigest};
+use crate::{BootId, Context, IncarnationDigest, Instant, NodeId, StateDigest};
+
+/// The first link format whose nodes wait for the voters.
+const MIN_VOTER_WAIT_FORMAT: u8 = 8;
 
 /// Whose cluster state a starting node merges before it serves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,8 +46,10 @@ impl StartQuorum {
 /// lets them sign, but shows the absence of no key while another node may have a later layout.
 #[derive(Default)]
 pub(super) struct StartCheck {
-    /// Whether the process has started with entries, so that its disk can be a backup.
-    pub(super) has_stored_keys: bool,
+    /// Whether the disk had entries or this incarnation's approval, so that it can be a backup.
+    pub(super) is_restart: bool,
+    /// The incarnations of the cell's members that the stored state has approved.
+    stored_incarnations: BTreeMap<NodeId, IncarnationDigest>,
     /// The newest retired layout of the state with which the process has started.
     retired_layout: Option<LayoutId>,
     /// Whether that state lacked a retirement that the process has merged during this check.
@@ -63,10 +68,17 @@ impl StartCheck {
     pub(super) fn new(context: &Context) -> Self {
         let cells = list_required_cells(&context.cluster, context.id);
         let members = cells.iter().flat_map(|(_, cell)| &cell.members);
+        let unmerged_peers: BTreeSet<_> = members.map(|member| member.node_id).collect();
+        let find_incarnation = |node_id| context.cluster.get_current_incarnation(node_id);
+        let is_approved = find_incarnation(context.id)
+            .is_some_and(|(approved, _)| approved.public_key == context.identity.get_public_key());
         Self {
-            has_stored_keys: context.keys.get_entries().range(..).next().is_some(),
+            is_restart: is_approved || has_entries(context),
+            stored_incarnations: (unmerged_peers.iter())
+                .filter_map(|node_id| Some((*node_id, find_incarnation(*node_id)?.1)))
+                .collect(),
             retired_layout: find_retired_layout(context),
-            unmerged_peers: members.map(|member| member.node_id).collect(),
+            unmerged_peers,
             ..Self::default()
         }
     }
@@ -85,16 +97,36 @@ impl Context {
 
     /// Notes the `changes` that the cluster file has added to the stored state at the start.
     pub(crate) fn record_file_changes(&mut self, changes: &[SignedChange]) {
-        let (mut has_retirement, mut is_new) = (false, false);
+        let (mut has_retirement, mut approved_nodes) = (false, BTreeSet::new());
         for body in changes.iter().filter_map(|signed| signed.parse_body().ok()) {
             for record in body.get_records() {
                 has_retirement |= matches!(record, Record::RetireLayout(_));
-                is_new |=
-                    matches!(record, Record::Incarnation(approved) if approved.node_id == self.id);
+                if let Record::Incarnation(approved) = record {
+                    approved_nodes.insert(approved.node_id);
+                }
             }
         }
-        self.gossip.start_check.has_missed_retirement |= has_retirement && !is_new;
+        // No process has served from a disk that lacks its approval.
+        if self.incarnation.is_none() || approved_nodes.contains(&self.id) {
+            self.gossip.start_check.is_restart = has_entries(self);
+            return;
+        }
+        let check = &mut self.gossip.start_check;
+        check.has_missed_retirement |= has_retirement;
+        check.stored_incarnations.retain(|node_id, _| !approved_nodes.contains(node_id));
     }
+}
+
+fn has_entries(context: &Context) -> bool {
+    context.keys.get_entries().range(..).next().is_some()
+}
+
+/// T3: returns whether `peer` also waits for the voters if the whole cell starts. A new incarnation and
+/// a node of the previous release do not.
+pub(super) fn waits_for_voters(context: &Context, peer: NodeId) -> bool {
+    let current = context.cluster.get_current_incarnation(peer).map(|(_, digest)| digest);
+    context.gossip.start_check.stored_incarnations.get(&peer) == current.as_ref()
+        && context.links.get_format(peer).is_none_or(|format| format >= MIN_VOTER_WAIT_FORMAT)
 }
 
 /// Evaluates the [`StartCheck`] again. Called for each message of the links, and once per tick.
@@ -131,7 +163,7 @@ pub(super) fn update_start_check(context: &mut Context) {
     };
     // Those nodes need some time to dial this process.
     let may_be_outdated = !check.is_finished
-        && ((check.has_stored_keys && serving_time < UNRESPONSIVE_AFTER)
+        && ((check.is_restart && serving_time < UNRESPONSIVE_AFTER)
             || context.links.links.values().any(is_awaited));
     if may_be_outdated != check.may_be_outdated {
         context.gossip.start_check.may_be_outdated = may_be_outdated;

@@ -20,6 +20,8 @@ pub struct Disk {
     pub identity: SigningKey,
     /// The cluster state.
     pub changes: Vec<SignedChange>,
+    /// Whether a process has stored `changes`. Before the first start, only the cluster file has them.
+    pub has_stored_state: bool,
     /// The key entries.
     pub entries: BTreeMap<KeyId, Arc<KeyEntry>>,
     /// The rows of the catalog, and their summaries.

@@ -144,6 +144,9 @@ impl Cluster {
             },
         );
         node.load_store_history(machine.disk.load_store_history());
+        if !std::mem::replace(&mut machine.disk.has_stored_state, true) {
+            node.record_file_changes(&machine.disk.changes);
+        }
         let written_changes = node.get_cluster_state().list_stored_changes();
         self.processes.push(Some(Box::new(Process {
             machine_id,

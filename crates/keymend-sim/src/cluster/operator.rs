@@ -186,6 +186,7 @@ impl Cluster {
         Disk {
             identity,
             changes: self.list_changes(),
+            has_stored_state: false,
             entries: Default::default(),
             catalog: Default::default(),
             has_complete_inventory: false,

@@ -374,6 +374,24 @@ fn restored_earlier_cell_omits_no_key_while_the_added_nodes_connect() {
     assert_key_remembered(&mut cluster, original[0], key_id);
 }
 
+/// K3: a disk without keys can be a backup too.
+#[test]
+fn restored_earlier_cell_without_keys_omits_no_key_while_the_added_nodes_connect() {
+    let (mut cluster, key_id, original, mut backups) = create_key_after_growth();
+    for (_, disk) in &mut backups {
+        (disk.entries, disk.catalog) = Default::default();
+    }
+    restore_nodes(&mut cluster, &backups, &original);
+    cluster.partition_nodes(&original);
+    let start = cluster.get_time();
+    while cluster.get_time() < start + 2 * SECOND {
+        cluster.run_for(SECOND / 10);
+        assert!(!is_omitted(&mut cluster, original[0], key_id));
+    }
+    cluster.heal_partitions();
+    assert_key_remembered(&mut cluster, original[0], key_id);
+}
+
 /// These nodes see the same as in a cell of 5 that has never grown, and has 2 nodes down.
 #[test]
 #[should_panic(expected = "known issue: an isolated majority of an earlier cell omits a key")]

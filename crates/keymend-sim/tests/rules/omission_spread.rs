@@ -210,6 +210,72 @@ fn cell_that_starts_without_the_voters_serves_with_an_alarm() {
     assert_eq!(cluster.get_node(holders[0]).get_state(), NodeState::Serving);
 }
 
+/// Like [`restart_cell_in_partition`] for a cell of 6, whose member without the key can be replaced.
+fn restart_cell_beside_keyless_member(is_replaced: bool, seed: u64) -> (Cluster, CertifiedRecord) {
+    let options = ClusterOptions { node_count: 18, cell_count: 3, seed, ..Default::default() };
+    let mut cluster = Cluster::start(ClusterOptions { has_log: true, ..options });
+    let key = cluster.create_key(keymend_crypto::Scheme::Ed25519);
+    let layout = cluster.get_cluster_state().get_newest_layout().unwrap();
+    let cell = layout.find_cell(key.record.holders[0]).unwrap();
+    let members = Vec::from_iter(cell.members.iter().map(|member| member.node_id));
+    let keyless = *members.iter().find(|id| !key.record.holders.contains(id)).unwrap();
+    members.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    if is_replaced {
+        cluster.replace_node(keyless);
+        cluster.run_for(5 * SECOND);
+        cluster.crash_node(keyless);
+    }
+    let outsider = cluster.list_running_nodes()[0];
+    let approved_changes = cluster.list_changes();
+    let revocation = revoke_client(&mut cluster);
+    cluster.submit_changes(outsider, &[revocation]);
+    cluster.run_for(5 * SECOND);
+    members.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    if is_replaced {
+        let mut disk = cluster.snapshot_disk(keyless);
+        (disk.changes, disk.has_stored_state) = (approved_changes, false);
+        cluster.restore_disk(keyless, &disk);
+    }
+    cluster.partition_nodes(&members);
+    (cluster, key)
+}
+
+/// T3: the seeds vary which member lacks the key.
+#[test]
+fn keyless_member_does_not_end_the_wait_for_the_voters() {
+    for (is_replaced, seed) in (0..8).flat_map(|seed| [(false, seed), (true, seed)]) {
+        let (mut cluster, key) = restart_cell_beside_keyless_member(is_replaced, seed);
+        let holders = key.record.holders;
+        cluster.run_for(2 * SECOND);
+        let is_serving =
+            |cluster: &Cluster, id| cluster.get_node(id).get_state() == NodeState::Serving;
+        assert!(!holders.iter().any(|id| is_serving(&cluster, *id)), "{is_replaced} {seed}");
+        cluster.run_for(4 * SECOND);
+        assert!(holders.iter().all(|id| is_serving(&cluster, *id)), "{is_replaced} {seed}");
+        let has_alarm = cluster.list_nodes().into_iter().any(|id| has_start_alarm(&cluster, id));
+        assert!(has_alarm, "{is_replaced} {seed}");
+    }
+}
+
+/// T3: the first start of a cell needs no other cell.
+#[test]
+fn first_start_of_a_cell_does_not_wait_for_the_voters() {
+    let options = ClusterOptions { node_count: 15, cell_count: 3, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let node_ids = cluster.list_nodes();
+    node_ids.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    for node_id in &node_ids[..5] {
+        let mut disk = cluster.snapshot_disk(*node_id);
+        disk.has_stored_state = false;
+        cluster.restore_disk(*node_id, &disk);
+    }
+    cluster.run_for(SECOND);
+    for node_id in &node_ids[..5] {
+        assert_eq!(cluster.get_node(*node_id).get_state(), NodeState::Serving, "node_id {node_id}");
+        assert!(!has_start_alarm(&cluster, *node_id), "node_id {node_id}");
+    }
+}
+
 /// T3: the voters are in all cells, and a member's permanent links reach too few of them.
 #[test]
 fn restart_of_all_cells_is_not_delayed_by_the_voters() {

@@ -21,6 +21,7 @@ fn approve_spare_host(
     let state = cluster.get_cluster_state();
     let record = state.propose_incarnation(node_id, identity.get_public_key(), unix_ms);
     let disk = Disk {
+        has_stored_state: false,
         defers_share_checks: false,
         identity,
         changes: cluster.list_changes(),

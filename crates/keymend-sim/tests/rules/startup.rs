@@ -415,6 +415,28 @@ fn find_name_without(cluster: &Cluster, stopped: &[NodeId]) -> (Operation, [Node
     reads.into_iter().find(|(_, holders)| !holders.iter().any(|id| stopped.contains(id))).unwrap()
 }
 
+/// S7: the cluster file of their first start has a retirement, and lacks their approval.
+#[test]
+fn nodes_that_are_added_after_a_retirement_do_not_count_as_restored() {
+    let (mut cluster, _, _, original) = start_with_key(5);
+    for added_count in [1, 7] {
+        let added = Vec::from_iter((0..added_count).map(|_| cluster.add_node()));
+        cluster.change_layout(&added, &[]);
+        cluster.wait_until("the key has moved", crate::retirement::can_retire);
+        cluster.retire_old_layouts();
+        cluster.run_for(5 * SECOND);
+    }
+    let stopped = &original[..3];
+    let (read, holders) = find_name_without(&cluster, stopped);
+    stopped.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    cluster.run_for(10 * SECOND);
+    for holder in holders {
+        let request = cluster.create_request(read.clone());
+        let code = get_error_code(cluster.execute_key_request(holder, request));
+        assert_eq!(code, Some(ErrorCode::KeyNotFound), "node_id {holder}");
+    }
+}
+
 /// K5, S7: `get_or_create_key` creates a name only after `key_not_found`.
 #[test]
 fn stopped_former_holders_block_no_new_name_unless_its_holders_are_restored() {
