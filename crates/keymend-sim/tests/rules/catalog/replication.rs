@@ -481,7 +481,10 @@ fn round_is_fast_if_every_catalog_lacks_many_scattered_rows() {
             index % 10 != 0 || cluster.get_holders(row.key_id).contains(&node_id)
         });
         let rows = Vec::from_iter(rows.map(|(_, row)| row));
-        plant_rows(&mut cluster, node_id, &rows);
+        // The wait of 2.5 s after a restart of the whole cell would hide the duration of the round.
+        let mut disk = Disk { has_stored_state: false, ..cluster.snapshot_disk(node_id) };
+        CatalogTable(&mut disk.catalog).raise_rows(rows);
+        cluster.restore_disk(node_id, &disk);
     }
     let start = cluster.get_time();
     cluster.wait_until("every round has finished", |cluster| {
