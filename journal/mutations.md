@@ -60,7 +60,7 @@ All 686 ran, and each is now killed. Most ran only at a149739e, and the others a
 | 4 | Further guards have the same effect | The mutation removes them too |
 
 The last 6 leave gaps. No mutation shows that a test depends on `has_announced_fault` or `may_be_saturated`. No test was found that fails if only one of these guards goes:
-`erase_voles` after a suspension, the last condition of `scan_keys`, or the check of the node's state in `is_key_destroyed`.
+`erase_voles` after a suspension, the last condition of `scan_keys`, or the check of the node's state in `is_key_destroyed`. [Each has one now](restored-checks.md).
 
 `--quick` passed throughout, because a replacement can name a field that no longer exists. Generating the switches in `mutations/run` would make a full run cheap enough for each release.
 

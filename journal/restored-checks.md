@@ -37,3 +37,19 @@ Any committed change starts the log and ends this. No fix was built. `key_of_an_
 The documents said that ECDSA does not run on the stand-in arithmetic. That was outdated: all its points go through the back end. It is only expensive, because the VOLEs are real.
 The SDK does need real curves, because TLS proves a real Ed25519 key. Its Tokio runtime follows the simulator's clock, and exchanges data with the nodes every 2 ms while a call is open.
 New ranges keep the histories of the lower seeds; 5 of those had equal trace hashes before and after.
+
+| Seeds | Build | Count | With an ECDSA signature | Failed | CPU time per seed |
+|---|---|---|---|---|---|
+| From 500,000, and the same offset by 1,000,000,000,000 | Stand-in | 2,500 | 0 | 0 | About 0.1 s |
+| From 2,000,000,000,000 | Stand-in | 960 | 672 | 0 | 0.44 s in the last 300 |
+| From 3,000,000,001,100 | Real curves, test profile | 1,400 | 1,023 | 0 | About 2 s |
+
+They found no bug. With an SDK that verifies no signature, the second seed of its range fails P1. The scan of the frames for secrets took most of the time at first, because the VOLEs filled its filter of 65,536 entries.
+
+## Tests on a loaded machine
+
+The demo, the layout change under load and `one_client_cannot_use_the_audit_space_of_another` passed 3 of 3 runs on 4 busy cores, and 2 of 2 with 6 clusters on one core.
+With 15 clusters on one core, the audit test passed 5 of 5. The other two failed 10 of 10, always while they created their keys: the batch gave up with a timeout.
+Dealings run at a low priority (R9), and a batch ends after 4 timeouts without a key. No timeout was raised, so such a machine still fails them.
+Of 10 release builds of the demo on one core, 2 of 5 failed there, and 0 of 5 of 0.2.0-alpha.4, which lacks that bound. One of the latter failed later, with `overloaded`.
+The restore of 1,000 keys, the node's audit test and the availability check were not examined.
