@@ -33,7 +33,7 @@ An ordinary destruction reaches processes that ran at its submission, so its tim
 **A command delivers no destruction that it was not asked for.** A period only helps if somebody uses it, so commands still withhold what they can. A key becomes destroyed on the nodes only during a `key destroy` of that key. The check compares the key's status before and after the whole delivery, so a destruction passes
 if the nodes or the same delivery have its cancellation. No other file matters, so an undelivered cancellation of a lost destruction leaves a scheduled key.
 
-**That does not protect a key whose destruction the restored disks have.** Its holders erase it as soon as all run, and its cancellation can wait behind a rotation and a withheld change. Only a stopped holder then keeps the key.
+**That does not protect a key whose destruction the restored disks have.** Its holders erase it as soon as all run, and its cancellation can wait behind a rotation and a withheld change. Only a stopped holder then keeps the key, or one that has [verified the cancellation](#verified-cancellations).
 So `cluster sync` compares each key's status in the merged state with that on the nodes after the delivery, and [warns of each cancellation that they lack](bugs/undelivered-cancellation-was-not-reported.md). Other commands warn if a change is withheld.
 
 **A rotation is no exception.** Withholding it has a cost: the retired operators stay in power, and the new ones can revoke nothing. So one version delivered a rotation with its destructions, and relied on the holders' second period.
@@ -81,6 +81,28 @@ The old bug needs a destruction on the restored disks and an ignored warning; th
 | Let the new operators sign the attempt that commits their rotation again | Needs a key and a quorum of nodes, and voters refuse an expired rotation or cancellation |
 | Count an excerpt as delivered once enough nodes have it | No count suffices while a holder is absent, because the destruction spreads to it |
 
+## Verified cancellations
+
+What replaces excerpts only prevents an erasure. If a change is withheld and the merged state cancels a destruction of the nodes, `cluster sync` posts what they lack to `POST /v1/cluster/cancellations`, also before a discard.
+**A node merges that into a copy of its state, as a submission. For each of its winning destructions that is still valid there and no longer wins, it stores the key and the sequence number, and drops the copy.**
+
+While that destruction wins, the node neither votes for it nor erases the key. If it is a holder, it also confirms no erasure to its peers, exactly as with an omitted cancellation (T6).
+
+**Argument.**
+
+- *One holder suffices.* Each vote and each erasure needs a confirmation from every holder that is at most 5 s old (T7). 0.2.0-alpha.4 requires that too. For erasures, such a holder equals the stopped one that the warning asks for.
+- *It causes nothing.* The note is read in two conditions of an erasure, and can only make them false. It is in no digest, tag, status field, download or peer message, so no record, admission or merge changes.
+  The command ignores the answers, so its checks, warnings and exit codes are those of nodes without the route. That excludes the cause of the excerpts' regressions.
+- *It needs the operators.* The copy takes only what `POST /v1/cluster` takes from anyone: certified entries that continue the node's log, and pending changes of the operators that those prove. So the sender could have cancelled that destruction outright.
+- *It ends.* A cancellation that arrives or is repeated outranks the destruction, and the next destruction has a higher sequence number. A rotation that merely omits the destruction yields no note.
+- *It lasts.* The note is a local record of the stored cluster state, like a schedule's receipt, and the node answers after that write. It needs directory format 6; until `finalize-upgrade` it stays in memory.
+
+**Costs.** Until the cancellation is in force, the key does not sign, and the erasures of all keys that share a holder with it wait. A heartbeat has one tag for all keys, and a condition per key would need 3 upgraded holders at the synchronization.
+Whoever has an approved cancellation that the nodes lack can cause that wait too. The node's log names the key, and `key disable` ends it.
+
+**Limits.** Restored disks that all start before the synchronization still erase the key, since no node can know of the cancellation. So the warning stays.
+The note does not spread: it is lost with the disks of the holders that have it. The history must fit one request of 16 MiB, and an enabling without a commit proves nothing.
+
 ## The model test
 
 `session/restore_model` draws a history of up to 6 commands, whose last can be offline, a restore point, up to 3 later commands, up to 3 stopped nodes, and 3 synchronizations with files of any age, with or without a key and after the expiry or before.
@@ -120,7 +142,7 @@ The test has no clocks, no locks, no layouts and no `--discard-withheld`, does n
 - A late destruction is erased one period later, and at least 10 s. That includes an offline one with which the nodes start, and one that 3 holders miss while they are down. Each node stores one more receipt per destruction change.
 - A submitter's clock that is behind makes a destruction seem late to holders that have just started. That adds one waiting period, and so does a kill of all nodes just after `key destroy`.
 - A lost rotation, and the revocations of its operators, wait for the repetition of an earlier `key destroy`. To keep that key, the new operators must destroy it and then cancel.
-- A cancellation by the new operators waits for every withheld change before it. Its key does not sign until then. If the restored disks have its destruction, it is erased unless a holder stays stopped.
+- A cancellation by the new operators waits for every withheld change before it. Its key does not sign until then. If the restored disks have its destruction, it is erased unless a holder stays stopped until another has verified the cancellation.
 - A delayed fencing or retirement that really loses keys needs its command again, or nodes that start with the file.
 - One more stored certificate for each entry with a destruction, a replacement or a retirement.
 

@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keymend_api::ClusterFile;
 use keymend_types::cluster::{
-    ChangeError, ClusterState, CommitStep, Committer, SignedChange, VoteRequest,
+    ChangeCursor, ChangeError, ClusterState, CommitStep, Committer, SignedChange, VoteRequest,
 };
 use keymend_types::{ChangeDigest, NodeId};
 
@@ -72,6 +72,27 @@ impl Client {
     ) -> Result<()> {
         let send_request = |request| self.call_node(node_id, request);
         upload_changes(&self.get_cluster_state(), checkpoints, is_selected, send_request).await
+    }
+
+    /// T7: shows `node_id` what follows `checkpoints` in `state`. The node applies none of it, and
+    /// erases no key whose destruction it cancels.
+    #[doc(hidden)]
+    pub async fn upload_cancellation_proof(
+        &self,
+        node_id: NodeId,
+        state: &ClusterState,
+        checkpoints: &[ChangeDigest],
+    ) -> Result<()> {
+        let page =
+            state.read_log_page(checkpoints, (ChangeCursor::FIRST, None), usize::MAX, |_| true);
+        let file = ClusterFile {
+            cluster_id: state.get_cluster_id(),
+            changes: page.changes,
+            log: Vec::new(),
+        };
+        check_status(
+            &self.call_node(node_id, encode_post("/v1/cluster/cancellations", &file)).await?,
+        )
     }
 
     /// Executes [`CommitStep::Send`] for an attempt that follows `state`, and returns the next step.

@@ -7,7 +7,7 @@ use keymend_protocol::api::{
     AttemptHint, ErrorCode, KeyPresence, NodeStatus, Request, RequestError, Response,
 };
 use keymend_protocol::cluster::{
-    CheckedRequest, ClusterState, MergeOutcome, SignedChange, VoteResponse,
+    CancelledDestruction, CheckedRequest, ClusterState, MergeOutcome, SignedChange, VoteResponse,
 };
 use keymend_protocol::link::{CheckedPage, FinishedMerge, MergeStep, PageChecker};
 use keymend_protocol::{ClientRequest, ClientVerifier, ClusterId, KeyId};
@@ -56,6 +56,7 @@ pub(crate) enum Command {
     SubmitChanges(Vec<SignedChange>, MergeReply),
     SubmitStagedChanges(u64, MergeReply),
     ForceChanges(Vec<SignedChange>, MergeReply),
+    RecordCancelledDestructions(Vec<CancelledDestruction>, MergeReply),
     GetVotingSnapshot(oneshot::Sender<(Arc<ClusterState>, u64)>),
     RecordVote(Box<CheckedRequest>, oneshot::Sender<VoteResponse>),
 }
@@ -200,6 +201,16 @@ impl NodeHandle {
         changes: Vec<SignedChange>,
     ) -> Result<MergeOutcome, RequestError> {
         self.run_merge(|reply| Command::ForceChanges(changes, reply)).await
+    }
+
+    /// T7: prevents the erasures of `destructions`. Returns once that is durable, if the cluster version allows it.
+    pub(crate) async fn record_cancelled_destructions(
+        &self,
+        destructions: Vec<CancelledDestruction>,
+    ) -> Result<(), RequestError> {
+        self.run_merge(|reply| Command::RecordCancelledDestructions(destructions, reply))
+            .await
+            .map(drop)
     }
 
     /// Returns the state and the Unix time with which another thread checks a request for a vote.

@@ -17,13 +17,18 @@ pub(crate) enum Conclusion {
 
 impl Context {
     /// Returns the tag of the cluster state, unless it may lack a change that refutes `conclusion`:
-    /// one that the node has yet to merge (T3), or one that a rotation has omitted (T6).
+    /// one that the node has yet to merge (T3), one that a rotation has omitted (T6), or a withheld
+    /// cancellation for a key that it holds (T7).
     pub(crate) fn get_conclusive_tag(&self, conclusion: Conclusion) -> Option<u64> {
         let has_omission = match conclusion {
             Conclusion::NoOtherVersion => {
                 self.cluster.has_omitted_layout() || self.has_uncommitted_peer_layout()
             }
-            Conclusion::NoCancellation => self.cluster.has_omitted_cancellation(),
+            Conclusion::NoCancellation => {
+                let mut key_ids = self.cluster.list_keys_lacking_cancellation();
+                self.cluster.has_omitted_cancellation()
+                    || key_ids.any(|key_id| self.is_placed_here(key_id))
+            }
         };
         (self.state == NodeState::Serving && !has_omission).then(|| self.gossip.get_tag())
     }

@@ -46,7 +46,21 @@ pub(crate) struct PendingWrite {
 
 pub(crate) enum WriteContent {
     Entry(EntryWrite),
-    ClusterState(StateDigest, crate::link::VoteVersion),
+    ClusterState {
+        digest: StateDigest,
+        vote_version: crate::link::VoteVersion,
+        cancellation_count: usize,
+    },
+}
+
+/// T7: the cancelled destructions that this process has recorded.
+#[derive(Default)]
+pub(crate) struct CancellationWrites {
+    /// Those that the cluster version does not allow on the disk yet.
+    pub(crate) unwritten: Vec<crate::cluster::CancelledDestruction>,
+    /// How many are in a write of the cluster state, and how many of those are durable.
+    pub(crate) written_count: usize,
+    pub(crate) stored_count: usize,
 }
 
 pub(crate) struct EntryWrite {
@@ -88,6 +102,7 @@ pub(crate) struct Keyring {
     pub(crate) loaded_unsettled_versions: BTreeSet<VersionId>,
     pub(crate) erased: ErasedKeys,
     write_count: u64,
+    pub(crate) cancellation_writes: CancellationWrites,
     held_count: usize,
     /// The schemes of the keys that the node has held since it started.
     schemes: BTreeSet<Scheme>,
@@ -261,8 +276,11 @@ impl Context {
 
     /// Writes the cluster state once, and tells `owner` whether it is durable.
     pub(crate) fn write_cluster_state(&mut self, owner: WriteOwner) {
-        let content =
-            WriteContent::ClusterState(self.cluster.get_digest(), self.get_vote_version());
+        let content = WriteContent::ClusterState {
+            digest: self.cluster.get_digest(),
+            vote_version: self.get_vote_version(),
+            cancellation_count: self.keys.cancellation_writes.written_count,
+        };
         let write_id = self.register_write(content, owner);
         let changes = self.take_unwritten_changes();
         self.actions.push_back(Action::PersistCluster { write_id, changes });
@@ -287,9 +305,10 @@ impl Context {
     ) -> bool {
         let EntryWrite { key_id, entry, certificate, is_refused, is_erasure } = match content {
             WriteContent::Entry(write) => write,
-            WriteContent::ClusterState(digest, vote_version) => {
+            WriteContent::ClusterState { digest, vote_version, cancellation_count } => {
                 if is_durable {
                     self.gossip.set_stored_state(digest, vote_version);
+                    self.keys.cancellation_writes.stored_count = cancellation_count;
                 }
                 return is_durable;
             }

@@ -390,6 +390,21 @@ impl Node {
         step
     }
 
+    /// T7: prevents the erasures of `destructions`, a result of [`ClusterState::find_cancelled_destructions`].
+    pub fn record_cancelled_destructions(
+        &mut self,
+        destructions: Vec<crate::cluster::CancelledDestruction>,
+    ) {
+        self.context.record_cancelled_destructions(destructions);
+        self.dispatch_events_and_messages();
+    }
+
+    /// Returns whether a write of [`Self::record_cancelled_destructions`] is not durable yet.
+    pub fn is_storing_cancellations(&self) -> bool {
+        let writes = &self.context.keys.cancellation_writes;
+        writes.stored_count < writes.written_count
+    }
+
     /// Continues the merge of [`Self::start_merge`] after its job.
     pub fn finish_merge(&mut self, merge: link::FinishedMerge) -> link::MergeStep {
         let step = link::finish_merge(&mut self.context, merge);

@@ -72,6 +72,7 @@ impl Session {
         }
         let sender = session.exclude_withheld(&file_changes).await;
         let mut delivery = sender.deliver_state(None).await;
+        self.prove_withheld_cancellations(&file_changes).await;
         let state = sender.get_state();
         delivery.is_committed = state.list_uncommitted_changes().next().is_none();
         self.report_missing_commit(&delivery);
@@ -121,6 +122,7 @@ impl Session {
         let Some(path) = self.options.cluster_file.as_ref().filter(|_| !is_clean) else {
             return Ok(None);
         };
+        self.prove_withheld_cancellations(&file_changes).await;
         file_changes.require_discardable()?;
         // A node whose changes are unknown may have them.
         self.check_downloads()?;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures_util::future::join_all;
 use keymend_client::Client;
 use keymend_crypto::identity::PublicKey;
 use keymend_types::cluster::{Change, ClusterState, KeyStatus, Record, SignedChange};
@@ -280,6 +281,23 @@ impl Session {
             false => Some((*nodes.get_state()).clone()),
         };
         node_state.iter().for_each(|node_state| self.report_uncancelled_keys(node_state));
+    }
+
+    /// T7: shows the nodes the merged state if it cancels one of their destructions, and a change is withheld.
+    ///
+    /// No check and no warning relies on the result, since a node can be absent or of an older release.
+    pub(super) async fn prove_withheld_cancellations(&self, file_changes: &FileChanges) {
+        let nodes = file_changes.node_session.as_ref();
+        let Some(nodes) = nodes.filter(|_| !file_changes.withheld.is_empty()) else { return };
+        let (state, node_state) = (&self.initial_state, nodes.get_state());
+        let is_destroyed = |key_id| node_state.get_key_status(key_id) == KeyStatus::Destroyed;
+        if list_uncancelled_keys(state, &node_state).iter().any(is_destroyed) {
+            let statuses = nodes.cluster_status.iter().flat_map(|status| &status.statuses);
+            join_all(statuses.map(|(node_id, status)| {
+                nodes.client.upload_cancellation_proof(*node_id, state, &status.log_heads)
+            }))
+            .await;
+        }
     }
 
     /// Warns of each key that is scheduled or destroyed in `node_state` despite a cancellation.

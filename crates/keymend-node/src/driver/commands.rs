@@ -88,6 +88,10 @@ impl Driver {
                 let step = self.node.start_merge(changes, true);
                 self.queue_merge_reply(step, reply);
             }
+            Command::RecordCancelledDestructions(destructions, reply) => {
+                self.node.record_cancelled_destructions(destructions);
+                self.queue_merge_reply(MergeStep::Done(Default::default()), reply);
+            }
             Command::FinishMerge(merge, reply) => {
                 let step = self.node.finish_merge(*merge);
                 self.queue_merge_reply(step, reply);
@@ -133,7 +137,8 @@ impl Driver {
                 None => drop(reply.send(VoteResponse::Refusal(VoteRefusal::Unavailable))),
             }
         }
-        let is_stored = self.node.get_stored_digest() == self.node.get_cluster_state().get_digest();
+        let is_stored = self.node.get_stored_digest() == self.node.get_cluster_state().get_digest()
+            && !self.node.is_storing_cancellations();
         if is_stored || !has_write_succeeded {
             for (step, reply) in self.pending_merges.drain(..) {
                 let message = "the node cannot store the cluster state";

@@ -13,7 +13,7 @@ use keymend_api::{
     ClusterFile, ClusterPage, ClusterQuery, STATE_PAGE_BYTES, UploadPage, UploadReceipt,
     decode_json, format_entity_tag, quote_value,
 };
-use keymend_protocol::api::{KeyPresence, NodeStatus};
+use keymend_protocol::api::{KeyPresence, NodeStatus, RequestError};
 use keymend_protocol::cluster::{ChangeCursor, ChangeError, ChangePage, MergeOutcome};
 
 use super::error::{HttpError, Json, JsonResult};
@@ -121,15 +121,47 @@ pub(super) async fn submit_changes(
     Extension(caller): Extension<Arc<Caller>>,
     RawBody(body): RawBody,
 ) -> Result<StatusCode, HttpError> {
-    let decode_page = move || {
-        let ClusterFile { cluster_id, mut changes, log } = decode_json(&body)?;
-        changes.extend(log);
-        Ok(UploadPage { cluster_id, changes, upload_id: None, is_last: true })
-    };
-    let changes = verify_page(&node, &caller, decode_page).await?.0.changes;
+    let changes = verify_page(&node, &caller, move || decode_single_page(&body)).await?.0.changes;
     let outcome = node.submit_changes(changes).await?;
     force_refused_changes(&node, &caller, outcome).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Applies no change. Prevents the erasure of each key whose destruction the changes would cancel.
+#[utoipa::path(
+    post,
+    path = "/v1/cluster/cancellations",
+    request_body = ClusterFile,
+    responses((status = NO_CONTENT), HttpError),
+)]
+pub(super) async fn verify_cancellations(
+    State(node): State<NodeHandle>,
+    Extension(caller): Extension<Arc<Caller>>,
+    RawBody(body): RawBody,
+) -> Result<StatusCode, HttpError> {
+    let history = verify_page(&node, &caller, move || decode_single_page(&body)).await?.0.changes;
+    let (state, unix_ms) = node.get_voting_snapshot().await?;
+    let find_destructions = move || {
+        let mut destructions = state.find_cancelled_destructions(&history, unix_ms);
+        destructions.retain(|destruction| !state.lacks_cancellation(&destruction.key_id));
+        destructions
+    };
+    let destructions = caller.run_on_thread(find_destructions).await;
+    if let Some(first) = destructions.first() {
+        tracing::warn!(
+            key_id = %first.key_id,
+            count = destructions.len(),
+            "a destruction has a withheld cancellation; the holders of its key delay all erasures until it is in force"
+        );
+    }
+    node.record_cancelled_destructions(destructions).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn decode_single_page(body: &[u8]) -> Result<UploadPage, RequestError> {
+    let ClusterFile { cluster_id, mut changes, log } = decode_json(body)?;
+    changes.extend(log);
+    Ok(UploadPage { cluster_id, changes, upload_id: None, is_last: true })
 }
 
 /// Takes changes that exceed the limit of one body. The node applies and stores all pages together.

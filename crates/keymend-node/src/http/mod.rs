@@ -36,6 +36,7 @@ pub(crate) fn create_router(node: NodeHandle) -> Router {
         .route("/v1/status/keys", get(keys::inspect_keys))
         .route("/v1/status/keys/{key_id}", get(cluster::get_key_presence))
         .route("/v1/cluster", get(cluster::get_cluster).post(cluster::submit_changes))
+        .route("/v1/cluster/cancellations", post(cluster::verify_cancellations))
         .route(
             "/v1/cluster/fencings",
             post(fencings::announce_fencing).layer(Extension(fencings::Announcements::default())),

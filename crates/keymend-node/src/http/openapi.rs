@@ -39,6 +39,7 @@ use super::{cluster, fencings, keys, proposals, votes};
         cluster::get_omitted_changes,
         cluster::submit_changes,
         cluster::upload_page,
+        cluster::verify_cancellations,
         fencings::announce_fencing,
         proposals::list_proposals,
         proposals::publish_proposal,

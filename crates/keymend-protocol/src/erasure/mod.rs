@@ -121,6 +121,7 @@ impl Erasures {
         if !self.unstored_receipts.is_empty() && context.cluster.can_store_schedule_receipts() {
             context.store_schedule_receipts(std::mem::take(&mut self.unstored_receipts));
         }
+        context.store_cancelled_destructions();
         let last = self.last_examined_key.unwrap_or(KeyId::MIN);
         let keys = self.open.range((Excluded(last), Unbounded)).chain(self.open.range(..=last));
         let key_ids: Vec<_> = keys.map(|(key_id, _)| *key_id).take(KEYS_PER_TICK).collect();
@@ -149,6 +150,7 @@ impl Erasures {
                 context.cluster.record_destruction_receipt(&key_id, started_at_ms, unix_ms),
             ];
             self.unstored_receipts.extend(receipts.into_iter().flatten());
+            context.cluster.prune_cancelled_destruction(&key_id);
             self.open_erasure(context, key_id);
         }
     }

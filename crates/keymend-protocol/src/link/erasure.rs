@@ -31,6 +31,7 @@ impl Context {
         // T6: the holders in an omitted layout are unknown.
         self.is_key_destroyed(key_id)
             && !self.cluster.has_omitted_layout()
+            && !self.cluster.lacks_cancellation(key_id)
             && self.list_erasure_blockers(key_id).is_empty()
     }
 

@@ -1,7 +1,7 @@
 //! What each write of the cluster state contains, so that its cost does not grow with the state.
 
 use crate::Context;
-use crate::cluster::{ScheduleReceipt, SignedChange, VoteRecord};
+use crate::cluster::{CancelledDestruction, ScheduleReceipt, SignedChange, VoteRecord};
 
 impl Context {
     /// Adds the `accepted` changes and entries to the next write.
@@ -22,6 +22,29 @@ impl Context {
             .unwritten_changes
             .extend(receipts.into_iter().map(ScheduleReceipt::encode_record));
         super::gossip::persist_cluster_state(self);
+    }
+
+    /// T7: prevents the erasures of `destructions`, and starts to store the new ones.
+    pub(crate) fn record_cancelled_destructions(
+        &mut self,
+        mut destructions: Vec<CancelledDestruction>,
+    ) {
+        destructions.retain(|destruction| self.cluster.record_cancelled_destruction(*destruction));
+        self.keys.cancellation_writes.unwritten.extend(destructions);
+        self.store_cancelled_destructions();
+    }
+
+    /// C4: the cancelled destructions are stored once the cluster version allows it.
+    pub(crate) fn store_cancelled_destructions(&mut self) {
+        let writes = &mut self.keys.cancellation_writes;
+        if !writes.unwritten.is_empty() && self.cluster.can_store_schedule_receipts() {
+            writes.written_count += writes.unwritten.len();
+            let destructions = writes.unwritten.drain(..);
+            self.gossip
+                .unwritten_changes
+                .extend(destructions.map(CancelledDestruction::encode_record));
+            super::gossip::persist_cluster_state(self);
+        }
     }
 
     /// Returns the changes, entries and votes that no earlier write has.

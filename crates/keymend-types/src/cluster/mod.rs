@@ -2,6 +2,7 @@
 
 mod annotation;
 mod body;
+mod cancellation;
 mod chain;
 mod change;
 mod effect;
@@ -27,6 +28,7 @@ mod view;
 
 pub use annotation::Annotation;
 pub use body::{ChangeHeader, MinVersions};
+pub use cancellation::CancelledDestruction;
 pub use chain::OperatorChain;
 pub use change::{Approval, Change, ChangeError, OperatorSet, SignedChange, SubmissionSignature};
 pub use freeze::{Freeze, FreezeTarget, MAX_FREEZES_PER_OPERATOR};

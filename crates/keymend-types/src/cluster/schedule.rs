@@ -52,7 +52,9 @@ impl ScheduleReceipt {
 impl SignedChange {
     /// Returns whether this element of [`ClusterState::list_stored_changes`] is the node's own record.
     pub fn is_local_record(&self) -> bool {
-        self.is_vote_record() || self.body.starts_with(RECORD_PREFIX)
+        self.is_vote_record()
+            || self.body.starts_with(RECORD_PREFIX)
+            || self.body.starts_with(super::cancellation::RECORD_PREFIX)
     }
 }
 
@@ -137,18 +139,19 @@ impl ClusterState {
         (record.status == KeyStatus::Destroyed).then_some(*change)
     }
 
-    /// C4: returns whether every release that may run in this cluster reads a stored receipt.
+    /// C4: returns whether every release that may run in this cluster reads a stored receipt or cancelled destruction.
     pub fn can_store_schedule_receipts(&self) -> bool {
         self.get_cluster_version() >= RECEIPT_VERSION.parse().expect("the constant is a version")
     }
 
-    /// Takes the votes and the receipts among `changes`, which are from the node's own disk.
+    /// Takes the local records among `changes`, which are from the node's own disk.
     pub fn restore_local_records(&mut self, changes: &[SignedChange]) -> Result<(), ChangeError> {
         for signed in changes.iter().filter(|signed| signed.body.starts_with(RECORD_PREFIX)) {
             let body: RecordBody = decode_json_strictly(signed.body.as_bytes())?;
             let ScheduleReceipt { change, unix_ms } = body.schedule_receipt;
             self.schedule_receipts.insert_value(change, unix_ms);
         }
+        self.restore_cancelled_destructions(changes)?;
         self.restore_vote_record(changes)
     }
 

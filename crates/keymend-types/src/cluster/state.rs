@@ -58,6 +58,8 @@ pub struct ClusterState {
     pub(super) vote_record: Option<VoteRecord>,
     /// T7: when this node first saw the schedules of each change.
     pub(super) schedule_receipts: SharedMap<ChangeDigest, u64>,
+    /// T7: the sequence number of each key's destruction whose cancellation this node has only verified.
+    pub(super) cancelled_destructions: SharedMap<KeyId, u64>,
     pub(super) chain: OperatorChain,
     /// Of the valid changes and the unresolved omitted ones.
     min_versions: MinVersions,
@@ -222,6 +224,7 @@ impl ClusterState {
             log: Log::default(),
             vote_record: None,
             schedule_receipts: SharedMap::default(),
+            cancelled_destructions: SharedMap::default(),
         };
         for digest in &state.chain.digests {
             state.changes.insert_value(*digest, get_change(digest).clone());
@@ -283,6 +286,7 @@ impl ClusterState {
         std::mem::swap(self, other);
         std::mem::swap(&mut self.vote_record, &mut other.vote_record);
         std::mem::swap(&mut self.schedule_receipts, &mut other.schedule_receipts);
+        std::mem::swap(&mut self.cancelled_destructions, &mut other.cancelled_destructions);
         std::mem::swap(&mut self.uncommitted_peer_changes, &mut other.uncommitted_peer_changes);
     }
 
@@ -535,7 +539,10 @@ impl ClusterState {
     pub fn list_stored_changes(&self) -> Vec<SignedChange> {
         let changes = self.changes.values().chain(self.omitted.values());
         let vote_record = self.vote_record.as_ref().map(VoteRecord::encode_record);
-        let local_records = self.encode_schedule_receipts().chain(vote_record);
+        let local_records = self
+            .encode_schedule_receipts()
+            .chain(self.encode_cancelled_destructions())
+            .chain(vote_record);
         changes.chain(self.log.list_entries()).cloned().chain(local_records).collect()
     }
 

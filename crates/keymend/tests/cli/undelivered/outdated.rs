@@ -777,6 +777,50 @@ async fn undelivered_cancellation_of_a_restored_destruction_is_reported() {
     }
 }
 
+/// T7: only node 1 runs during the synchronization, and it restarts before the others.
+#[tokio::test(flavor = "multi_thread")]
+async fn withheld_cancellation_prevents_the_erasure_until_a_later_destruction() {
+    let workspace = Workspace::new();
+    let (cluster, key_id, other_id) = lose_cancellation_of_restored_destruction(&workspace).await;
+    let state = crate::commits::fetch_node_state(&cluster, 1).await;
+    let lost = keymend_api::ClusterFile::load_state(workspace.get_path("lost.json")).unwrap();
+    let mut history = lost.list_portable_changes();
+    assert_eq!(state.find_cancelled_destructions(&history, 0).len(), 1);
+    history.iter_mut().filter(|item| item.is_entry()).for_each(|entry| entry.approvals.clear());
+    assert_eq!(state.find_cancelled_destructions(&history, 0), [], "it needs a certificate");
+
+    for node_id in 2..=4 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    workspace.expect_error(1, "cluster sync --cluster lost.json", "so it can be ERASED");
+    let digest = crate::commits::fetch_node_state(&cluster, 1).await.get_digest();
+    assert_eq!(digest, state.get_digest());
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    for node_id in cluster.get_node_ids() {
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    for node_id in cluster.get_node_ids() {
+        crate::support::wait_until("the node serves", || {
+            workspace.run_json(&format!("node status {node_id}"))["state"] == "serving"
+        });
+    }
+    // An erasure needs one round of heartbeats, and at most the 10 s of a late destruction.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    for node_id in cluster.get_node_ids() {
+        let status = workspace.run_json(&format!("node status {node_id}"));
+        assert_eq!(status["keys"]["held"], 3, "node {node_id} has erased the cancelled key");
+    }
+
+    let arguments = format!("{NEW_APPROVAL} --cluster lost.json");
+    workspace.run_command(&format!("key destroy {other_id} {arguments}"));
+    workspace.run_command(&format!("sign {key_id} --message 00"));
+    workspace.run_command(&format!(
+        "key schedule-destruction {key_id} --waiting-period 1ms {arguments}"
+    ));
+    workspace.run_command(&format!("key destroy {key_id} {arguments}"));
+    workspace.wait_for_erasure(&key_id);
+}
+
 /// Two other nodes are stopped after the restore, so the lost replacement puts the key at risk.
 #[tokio::test(flavor = "multi_thread")]
 async fn new_operators_repeat_a_lost_replacement_that_precedes_their_rotation() {
