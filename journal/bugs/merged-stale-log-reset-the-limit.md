@@ -14,8 +14,8 @@ A start, and `downgrade-1.sql`, refuse a ledger whose generation is lower than t
 **A log of format 1** turns the ledger back into that format, which has no generation. A start now runs `integrity_check` on format 1. That alone found nothing in 5 of 5 trials with 0 to 1,000 rows:
 an ordinary log has every page that the conversion changes, so the merge yields an intact older ledger. The conversion therefore drops three indexes first, so that its new tables reuse their pages. The merge of a log that lacks one of those pages is then damaged.
 
-**Open.** A log of format 1 can have all of them, if the ledger is small and the log has an approval. Its merge equals the ledger that 0.2.0-alpha.4 had at that time, which must open, so no check of the file can refuse it:
-`merged_log_of_format_1_with_every_page_resets_no_limit` is expected to fail. A log also has both tables if a reader has kept it from restarting.
+**Open.** A log of format 1 can have all of them, if the log has an approval. A model tester reset a limit in this way at 40, 100, 250 and 1,000 rows (700 KB), which is a week of 140 payments a day; at 3,000 and 10,000 rows, the start refused the ledger. Its merge equals the ledger that 0.2.0-alpha.4 had at that time, which must open, so no check of the file can refuse it:
+`merged_log_of_format_1_with_every_page_resets_no_limit` is expected to fail. A log also has both tables if a reader has kept it from restarting, or, from reading, after a second kill during the next start's first checkpoint.
 
 **Cost.** One more page for each checkpoint of 1,000 pages. The conversion reads the whole ledger, and rebuilds three indexes.
 

@@ -8,6 +8,7 @@
 
 **Bitcoin.** Each signature covers all inputs, so at most one of two transactions with a common input is valid. Those with the same lowest input are charged as the largest of them.
 An attempt that adds a lower input still counts again. Joining all transactions that share any input would be wrong: A and C can both be mined although each conflicts with B.
+The fix changed the key of a Bitcoin row, so a PSBT that the unreleased 144918aa has signed counts again when it is repeated. One that 0.2.0-alpha.4 has signed counts once.
 
 **No fix is possible** for the rest. In each case, the co-signer cannot distinguish an honest client from a thief, so it counts the amount, which loses no funds.
 

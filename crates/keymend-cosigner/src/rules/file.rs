@@ -109,7 +109,6 @@ impl RuleBody {
         approver_count: usize,
     ) -> Result<Rule> {
         let scope = match (self.keys.take(), self.namespace) {
-            (Some(key_ids), None) if key_ids.is_empty() => bail!("keys is empty"),
             (Some(key_ids), None) => Scope::Keys(KeyIds::new(key_ids.into_iter().collect())),
             (None, Some(namespace)) => Scope::Namespace(namespace),
             _ => bail!("expected either keys or namespace"),

@@ -23,7 +23,6 @@ fn malformed_rules_name_the_field() {
         ("recipients =", "any_recipient = true\nrecipients =", "expected either recipients"),
         ("recipients =", "recipients_file = \"absent\"\n#", "recipients_file: cannot read"),
         ("namespace =", "#", "expected either keys or namespace"),
-        ("namespace =", "keys = []\n#", "keys is empty"),
         ("native", &format!("erc20:{RECIPIENT}"), "asset: a token needs the field decimals"),
         ("asset =", "decimals = 6\nasset =", "asset: the native asset has 18 decimals"),
         ("asset =", "action = \"approve\"\nasset =", "needs a token"),
@@ -65,6 +64,13 @@ fn files_from_other_editors_give_the_same_rules() {
     assert_eq!(is_allowed(format!("# Exchange\r{RECIPIENT}\r")), Ok(true));
     assert_eq!(is_allowed(format!("# {RECIPIENT}\n")), Ok(false));
     assert!(is_allowed(format!("\n{RECIPIENT},{RECIPIENT}")).unwrap_err().contains("line 2"));
+}
+
+#[test]
+fn rule_with_empty_keys_covers_no_key() {
+    let rules = parse_rules(&format_rules().replace("namespace = \"wallets\"", "keys = []"));
+    let keys = [describe_key("wallets")];
+    assert!(rules.assess_plan(get_public_key(CLIENT), &keys, &plan_transfer(0, 1)).is_err());
 }
 
 #[test]
