@@ -27,11 +27,11 @@ The file was written after the send, and had one hash for each nonce, so a resta
 
 - A transaction is *live* from before its first transmission until the node has refused every transmission.
 - **Durable before a send:** its hash, nonce, call ID, digest and fees, and the hash of its recipient, value and data. If that write fails, nothing is sent.
-- **A restart knows** all of that, and whether a response has reported the hash. It lacks only the signed bytes, so it resends nothing. The same rules apply before and after it.
+- **A restart knows** all of that. Its mark of a reported hash [was wrong at first](unsent-response-counted-as-reported.md), and can be missing. It lacks the signed bytes, so it resends nothing. The same rules apply before and after it.
 - The later writes only delete a refused row or mark a reported one. Their loss costs a wait for a block, or one `nonce_used`.
 
 *No acknowledged payment is replaced.* A payment is acknowledged, under the history's lock, only if no other call's transaction is live or if it is mined. Afterwards its nonce is held.
-*No unknown outcome blocks.* A vacant nonce goes to the next payment. The gateway neither sends from the file nor cancels.
+*No unknown outcome blocks.* A vacant nonce goes to the next payment, below 32 unreported transactions with that nonce. The gateway neither sends from the file nor cancels.
 
 **Indistinguishable runs.** In one run, a caller loses its answer, finds no payment and calls again. In another, a second withdrawal with equal fields arrives while the first caller waits.
 The gateway sees the same messages. A second nonce pays twice in the first run, so the new call contests the same nonce, or gets `nonce_used` with the earlier hash, once. In the second run, that costs one more call.
@@ -45,15 +45,15 @@ The gateway sees the same messages. A second nonce pays twice in the first run, 
 | Never resend an unknown outcome | Each timeout would make one of two callers start again, with new approvals |
 | Send although the write has failed | A kill would free the nonce |
 
-**Cost.** A second sync for each payment, which is inside the account's lock, and one query. In 3 alternating runs of 60 sequential payments on a busy machine, the median rose from 34.5 to 37.5 ms at 144918aa to 39.3 to 42.2 ms.
-A contested payment waits for a block. A payment fails while the file cannot be written.
-An equal withdrawal after a lost answer gets one `nonce_used`. After a reset of a development chain, each payment waits for its block until the file is deleted. The file has format 3, and format 2 is converted.
+**Cost.** A second sync for each payment, and one query. Both syncs were under one lock for all accounts, which [more than halved the concurrent rate](history-syncs-serialized-all-accounts.md). In 3 alternating runs of 60 sequential payments on a busy machine, the median rose from 34.5 to 37.5 ms at 144918aa to 39.3 to 42.2 ms.
+A contested payment waits for a block, so with 12 s blocks and the default timeout of 10 s, it can get `outcome_unknown` and then be paid. A payment fails while the file cannot be written.
+An equal withdrawal after a lost answer gets one `nonce_used`. After a reset of a development chain, each payment waited for its block, and [the 33rd reset blocked the account](chain-resets-blocked-the-account.md). The file has format 3, and format 2 is converted.
 
 **Open.**
 
 - A start without the file: `test_restart_without_the_history_reuses_no_nonce`. If the node's count omits the earlier transaction, the gateway has neither its hash nor its nonce, and sees exactly what a first start sees.
   Only a refusal of every first start would be safe, and 0.2.0-alpha.4 promises a start without a file. The replaced payment's funds stay in the account.
-- If the node has dropped an acknowledged payment, a new process cannot resend it, and the next payment contests its nonce. A reorganization can undo the one block that decides.
+- If the node has dropped an acknowledged payment, a new process cannot resend it, and the next payment contests its nonce. From reading, so it does after a restart if both the node's count and its lookup lag. A reorganization can undo the one block that decides.
 
 **Test.** Each test above fails at 144918aa. `test_nonce_model.py` now delivers killed sends late, drops the gateway's unsynced writes, loses responses, gives nonces, fails transactions for good, and makes new calls
 as the reference says. All 4 seeds fail at 144918aa, and 27 further seeds passed with the fix. In 2 runs of 60 s with 6 concurrent callers, 1 s blocks, 20 kills and late sends, each of 693 withdrawals was paid once.

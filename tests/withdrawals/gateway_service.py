@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+import sqlite3
 import time
 from collections import Counter
 from dataclasses import dataclass
@@ -13,6 +14,7 @@ from chains import ETHER
 from custodian import Cosigner
 from faulty_node import FaultyNode, RestartableGateway, lose_request, lose_response
 from local_cluster import TIMEOUT_S
+from processes import wait_until
 from web3 import Web3
 
 SEND, LOOKUP = "eth_sendRawTransaction", "eth_getTransactionByHash"
@@ -76,6 +78,13 @@ class Service:
         for path in [] if keeps_history else self.history_directory.glob("gateway-history.*"):
             path.unlink()
         self.gateway.start_process()
+
+    def wait_for_reports(self):
+        """Wait until the history file marks each hash as reported, which follows the response."""
+        path = self.history_directory / "gateway-history.sqlite"
+        query = "SELECT hash FROM transactions WHERE NOT is_reported"
+        with contextlib.closing(sqlite3.connect(path)) as connection:
+            wait_until(lambda: not connection.execute(query).fetchall())
 
     def kill_during_send(self, fields):
         """Restart the gateway with its history. Return the signed bytes, which the node lacks."""

@@ -21,6 +21,11 @@ def install_sync_hook(directory: Path) -> dict[str, str]:
     }
 
 
+def set_sync_delay(directory: Path, delay_s: float) -> None:
+    """Set the duration of each sync, also of one that has begun."""
+    directory.with_suffix(".delay").write_text(str(int(delay_s * 10**6)))
+
+
 def drop_unsynced_writes(directory: Path, pattern: str) -> None:
     """Leave only the synced files that match `pattern`, with their synced content."""
     state = directory.with_suffix(".synced")

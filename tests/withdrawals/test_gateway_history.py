@@ -2,17 +2,22 @@
 
 import contextlib
 import functools
+import http.client
+import json
 import resource
+import socket
 import sqlite3
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import requests
 from chains import ETHER
 from faulty_node import INTERNAL_ERROR, TOKEN, RestartableGateway, lose_request
-from gateway_service import HIGH_FEES, SEND
+from gateway_service import HIGH_FEES, LOOKUP, SEND
+from power_loss import install_sync_hook, set_sync_delay
 from processes import start_anvil
 
 FORMAT_2_SCHEMA = """
@@ -113,6 +118,86 @@ def test_payment_is_not_sent_unless_the_history_has_it(service):
     service.assert_paid_once([withdrawal], [service.withdraw_with_retries(data["transaction"])])
 
 
+@pytest.mark.parametrize("service", [2], indirect=True)
+def test_stalled_sync_fails_a_payment_within_the_timeout(service):
+    service.gateway.environment |= install_sync_hook(service.history_directory)
+    service.restart_gateway()
+    set_sync_delay(service.history_directory, 3600)
+    withdrawal = service.build_withdrawal(nonce=0)
+    answer = service.send_transaction(withdrawal)
+    set_sync_delay(service.history_directory, 0)
+    assert answer["error"]["data"]["code"] == "unavailable"
+    assert service.chain.eth.get_transaction_count(service.sender, "pending") == 0
+    service.assert_paid_once([withdrawal], [service.withdraw_with_retries(withdrawal)])
+
+
+def test_concurrent_payments_share_their_syncs(service):
+    """With one sync for each payment, the sends would be `delay_s` apart."""
+    service.gateway.environment |= install_sync_hook(service.history_directory)
+    service.restart_gateway()
+    service.stop_mining()
+    delay_s, withdrawals = 1, [service.build_withdrawal(nonce=nonce) for nonce in range(12)]
+    set_sync_delay(service.history_directory, delay_s)
+    with ThreadPoolExecutor(len(withdrawals)) as executor:
+        hashes = [a["result"] for a in executor.map(service.send_transaction, withdrawals)]
+    set_sync_delay(service.history_directory, 0)
+    times = service.node.acceptance_times
+    assert times[-1] - times[0] < (len(withdrawals) - 1) * delay_s
+    service.assert_paid_once(withdrawals, hashes)
+
+
+def test_unsent_response_reports_no_equal_transaction(service):
+    """A batch with the one `nonce_used` of an unanswered payment disconnects."""
+    service.stop_mining()
+    withdrawal, other = service.build_withdrawal(), service.build_withdrawal()
+    service.chain.eth.send_raw_transaction(service.kill_during_send(withdrawal))
+    is_looked_up, is_sent, is_disconnected = (threading.Event() for _ in range(3))
+
+    def delay_estimate(call, forward_call):
+        if call["params"][0]["to"].lower() == other["to"].lower():
+            is_looked_up.wait(10)
+        return forward_call()
+
+    service.node.handlers = {
+        LOOKUP: lambda _, forward_call: is_looked_up.set() or forward_call(),
+        "eth_estimateGas": delay_estimate,
+        SEND: lambda _, forward_call: (is_sent.set(), is_disconnected.wait(10), forward_call())[2],
+    }
+    calls = [{"id": 1, "method": "eth_sendTransaction", "params": [w]} for w in (withdrawal, other)]
+    connection = http.client.HTTPConnection(service.gateway.url.removeprefix("http://"), timeout=10)
+    with contextlib.closing(connection):
+        connection.request(
+            "POST", "/ethereum", json.dumps(calls), {"Authorization": f"Bearer {TOKEN}"}
+        )
+        assert is_sent.wait(30)
+        connection.sock.shutdown(socket.SHUT_WR)
+        assert connection.sock.recv(1) == b""
+    is_disconnected.set()
+    data = service.expect_error(withdrawal, -32000, "nonce_used")
+    service.assert_paid_once([withdrawal], [data["equal_transaction_id"]])
+
+
+def test_history_of_another_genesis_block_contests_no_nonce(service):
+    service.withdraw_with_retries(service.build_withdrawal())
+    with start_anvil() as service.chain:
+        service.node.chain_url = service.chain.provider.endpoint_uri
+        service.restart_gateway(keeps_history=True)
+        service.stop_mining()
+        assert_next_payment_is_alone(service)
+
+
+def test_resets_with_one_genesis_block_do_not_block_the_account(service):
+    for nonce in [0] * 33 + [None]:
+        snapshot_id = service.chain.provider.make_request("evm_snapshot", [])["result"]
+        # A call with a nonce need not wait for the start delay.
+        transaction_hash = service.withdraw_with_retries(service.build_withdrawal(nonce=nonce))
+        service.chain.eth.wait_for_transaction_receipt(transaction_hash)
+        service.chain.provider.make_request("evm_revert", [snapshot_id])
+        service.gateway.process.terminate()
+        service.gateway.process.wait()
+        service.gateway.start_process()
+
+
 def test_history_of_format_2_keeps_its_nonces(service):
     service.stop_mining()
     service.node.lag_s = 3600
@@ -142,7 +227,8 @@ def test_history_of_format_2_keeps_its_nonces(service):
 
 def test_payment_on_a_fork_is_not_sent_to_the_real_chain(service):
     snapshot_id = service.chain.provider.make_request("evm_snapshot", [])["result"]
-    service.withdraw_with_retries(service.build_withdrawal())
+    transaction_hash = service.withdraw_with_retries(service.build_withdrawal())
+    service.chain.eth.wait_for_transaction_receipt(transaction_hash)
     service.chain.provider.make_request("evm_revert", [snapshot_id])
     service.restart_gateway(keeps_history=True)
     assert_next_payment_is_alone(service)

@@ -546,6 +546,7 @@ def test_new_call_after_the_late_send_of_an_unanswered_one_pays_once(service, is
     assert data["equal_transaction_id"] == transaction_hash
     service.assert_paid_once([withdrawal], [transaction_hash])
     # A caller that knows this hash as another withdrawal's calls again.
+    service.wait_for_reports()
     service.restart_gateway(keeps_history=True)
     assert service.send_transaction(withdrawal)["result"] != transaction_hash
 
@@ -574,6 +575,7 @@ def test_equal_withdrawals_without_a_fault_are_all_paid(service):
     for _ in range(2):
         answers = requests.post(url, json=calls, auth=("", TOKEN), timeout=2 * TIMEOUT_S).json()
         assert all("result" in answer for answer in answers), answers
+        service.wait_for_reports()
         service.restart_gateway(keeps_history=True)
         url = f"{service.gateway.url}/ethereum"
     service.chain.provider.make_request("evm_mine", [])

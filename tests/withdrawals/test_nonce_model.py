@@ -7,11 +7,13 @@ The model sees what the Ethereum node sees, and its callers follow the reference
 - A process sends only the transactions that a call to it has requested.
 - A caller without an answer repeats a call that has a nonce. Otherwise it looks for its payment,
   and makes a new call some steps later. So does a caller whose nonce another payment has mined.
+  After a kill, it looks only in the blocks.
 - In the end, no withdrawal is paid twice, each acknowledged one is paid, and a new payment needs no
   cancellation.
 """
 
 import random
+import threading
 from collections import Counter
 from dataclasses import dataclass, field
 
@@ -20,7 +22,7 @@ import requests
 import rlp
 from faulty_node import INTERNAL_ERROR
 from gateway_service import LOOKUP, SEND, Service
-from power_loss import drop_unsynced_writes, install_sync_hook
+from power_loss import drop_unsynced_writes, install_sync_hook, set_sync_delay
 
 STEP_COUNT = 200
 MAX_RESTART_COUNT = 6
@@ -67,6 +69,10 @@ class Model:
     # The withdrawal of the open call, if that call has a nonce. Other calls can run beside it.
     open_withdrawal: Withdrawal | None = None
     has_faults: bool = True
+    # Kills the gateway if a stalled sync delays the response to an accepted send.
+    kill_timer: threading.Timer | None = None
+    has_timer_fired: bool = False
+    timer_kill_count: int = 0
 
     def raise_fees(self):
         """Return fees with which a transaction replaces every earlier one."""
@@ -94,6 +100,26 @@ class Model:
             self.service.gateway.process.kill()
             return True
         return False
+
+    def stall_syncs(self):
+        def kill_gateway():
+            self.has_timer_fired = True
+            self.timer_kill_count += 1
+            self.service.gateway.process.kill()
+
+        set_sync_delay(self.service.history_directory, 3600)
+        self.has_timer_fired = False
+        self.kill_timer = threading.Timer(2, kill_gateway)
+        self.kill_timer.start()
+
+    def resume_syncs(self):
+        """Return whether the timer has killed the gateway."""
+        timer, self.kill_timer = self.kill_timer, None
+        if timer:
+            timer.cancel()
+            timer.join()
+            set_sync_delay(self.service.history_directory, 0)
+        return bool(timer) and self.has_timer_fired
 
     def handle_send(self, call, forward_call):
         signed = bytes.fromhex(call["params"][0][2:])
@@ -132,6 +158,10 @@ class Model:
         refusals = {"limit": 429, "refuse": {"error": {"code": -32000, "message": "no funds"}}}
         answer = refusals.get(outcome) or forward_call()
         self.transmission_counts[key] -= answer == 429 or "error" in answer
+        may_kill = self.has_faults and self.timer_kill_count < MAX_RESTART_COUNT
+        is_accepted = is_new and outcome == "accept" and "result" in answer
+        if may_kill and is_accepted and not (withdrawal or self.kill_timer):
+            self.stall_syncs()
         return answer
 
     def handle_lookup(self, call, forward_call):
@@ -148,9 +178,10 @@ class Model:
         self.draw_kill(0.002)
         return forward_call()
 
-    def restart_gateway(self):
+    def restart_gateway(self, has_lost_power=True):
         self.service.gateway.process.wait()
-        drop_unsynced_writes(self.service.history_directory, "gateway-history.*")
+        if has_lost_power:
+            drop_unsynced_writes(self.service.history_directory, "gateway-history.*")
         self.service.gateway.start_process()
         self.requested_hashes.clear()
 
@@ -162,6 +193,10 @@ class Model:
             answer = self.service.send_transaction(fields)
         except requests.ConnectionError:
             answer = None
+        if self.resume_syncs():
+            # Without a power loss, the write of the stalled sync takes effect.
+            self.restart_gateway(has_lost_power=False)
+        elif answer is None:
             self.restart_gateway()
         self.open_recipients.pop()
         if fields["to"] != withdrawal.fields["to"]:
@@ -170,7 +205,9 @@ class Model:
             self.check_acknowledgement(answer["result"], fields["to"].lower())
         if answer is None or (self.has_faults and self.generator.random() < 0.1):
             if "nonce" not in fields:
-                withdrawal.needs_new_call = not any(map(self.fetch_transaction, withdrawal.hashes))
+                # The gateway cannot detect the loss of a response that it has sent.
+                find_payment = self.fetch_transaction if answer else self.is_mined
+                withdrawal.needs_new_call = not any(map(find_payment, withdrawal.hashes))
             return
         assert answer.get("error", {}).get("code") in (None, -32000, -32002), answer
         withdrawal.is_acknowledged |= "result" in answer

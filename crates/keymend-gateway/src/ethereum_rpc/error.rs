@@ -64,7 +64,8 @@ impl RpcError {
         let message = format!(
             "the Ethereum node has not accepted the earlier transaction {hash} with nonce {nonce}: \
              {problem}; remove the cause, repeat its call with that nonce, or cancel it with that \
-             nonce and the account itself as `to`"
+             nonce and the account itself as `to` (after a reset of the chain, delete the \
+             --history-file and restart)"
         );
         Self::nonce_blocked(nonce, hash, message)
     }

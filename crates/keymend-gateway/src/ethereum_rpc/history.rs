@@ -91,6 +91,10 @@ pub(super) struct Entry {
     pub(super) status: Status,
     /// Whether a response of any process has named `hash` as a call's payment.
     pub(super) is_reported: bool,
+    /// Whether the entry was read from the file, which can lack its last `is_reported`.
+    pub(super) is_from_file: bool,
+    /// The open responses that will name `hash`.
+    pub(super) pending_report_count: u64,
     /// The transmissions that the node has not refused. The entry is removed at 0.
     transmission_count: u64,
     /// The calls to this process that have sent the payment, and are open or have been answered.
@@ -108,6 +112,8 @@ impl Entry {
             payment,
             status: Status::Unknown,
             is_reported,
+            is_from_file: false,
+            pending_report_count: 0,
             transmission_count: 1,
             caller_count: 0,
             sent_at: Instant::now(),
@@ -126,7 +132,14 @@ impl Entry {
 
     /// Returns whether a response has the hash as its result, or an open one will.
     pub(super) fn is_known_to_caller(&self) -> bool {
-        self.is_reported || (self.is_acknowledged() && self.caller_count > 0)
+        self.is_reported
+            || self.pending_report_count > 0
+            || (self.is_acknowledged() && self.caller_count > 0)
+    }
+
+    /// Returns whether a caller can have the hash, or is about to get it.
+    pub(super) fn may_be_reported(&self) -> bool {
+        self.is_reported || self.is_from_file || self.pending_report_count > 0
     }
 }
 

@@ -12,26 +12,28 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256, Bytes, U256};
 use anyhow::{Result, anyhow, bail, ensure};
 use keymend_http::StopToken;
-use keymend_types::encoding::{decode_value, encode_value};
+use keymend_types::encoding::decode_value;
 use parking_lot::Mutex;
 use rusqlite::{Connection, TransactionBehavior, params};
 use tokio::time::sleep;
 
-use super::history::{CallId, Entry, History, HistoryId, MAX_NONCE_COUNT, Payment};
+use super::history::{CallId, Entry, History, HistoryId, Payment};
+use super::history_writer::HistoryWriter;
 
 /// `kmgh` in ASCII.
 const APPLICATION_ID: u32 = 0x6b6d_6768;
 const FORMAT: u32 = 3;
 /// `payment` is a [`Payment`] without its signed bytes. A row of format 2 has neither it nor `effect_hash`.
+/// A row applies unless both its `genesis_hash` and the chain's are known, and differ.
 const SCHEMA: &str = "
     CREATE TABLE history AS SELECT randomblob(16) AS history_id;
     CREATE TABLE transactions (
         account BLOB NOT NULL, nonce BLOB NOT NULL, hash BLOB NOT NULL, is_reported INTEGER NOT NULL,
-        effect_hash BLOB, payment BLOB, UNIQUE (account, nonce, hash)
+        effect_hash BLOB, payment BLOB, genesis_hash BLOB, UNIQUE (account, nonce, hash)
     );
     CREATE INDEX unreported_transactions ON transactions (account, effect_hash) WHERE NOT is_reported;";
 const UPGRADE_FROM_FORMAT_2: &str = "
-    INSERT INTO transactions SELECT account, nonce, hash, is_acknowledged, NULL, NULL FROM nonces;
+    INSERT INTO transactions SELECT account, nonce, hash, is_acknowledged, NULL, NULL, NULL FROM nonces;
     DROP TABLE nonces;";
 /// How long a write may delay a response after a stop signal. It must end before the server does.
 const STOP_WRITE_TIMEOUT: Duration = Duration::from_millis(400);
@@ -39,7 +41,9 @@ const STOP_WRITE_TIMEOUT: Duration = Duration::from_millis(400);
 /// The hashes of the transactions that the gateway has sent. Gateways can share a file.
 #[derive(Clone, Debug)]
 pub struct HistoryFile {
+    /// Only reads, so it waits for no sync.
     connection: Arc<Mutex<Connection>>,
+    writer: Arc<HistoryWriter>,
     pub(super) id: HistoryId,
 }
 
@@ -47,6 +51,8 @@ pub struct HistoryFile {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct AccountId {
     pub(super) chain_id: U256,
+    /// Distinguishes development chains with one `chain_id`. `None` if the node has not reported it.
+    pub(super) genesis_hash: Option<[u8; 32]>,
     pub(super) address: Address,
 }
 
@@ -60,7 +66,7 @@ pub(super) struct EntryReference {
 }
 
 impl AccountId {
-    fn encode_key(self) -> Vec<u8> {
+    pub(super) fn encode_key(self) -> Vec<u8> {
         [&self.chain_id.to_be_bytes::<32>()[..], self.address.as_slice()].concat()
     }
 }
@@ -69,7 +75,9 @@ impl HistoryFile {
     /// Opens or creates the file.
     pub fn open_file(path: &Path) -> Result<Self> {
         drop(OpenOptions::new().append(true).create(true).mode(0o600).open(path)?);
-        Self::from_connection(Connection::open(std::path::absolute(path)?)?)
+        let path = std::path::absolute(path)?;
+        let file = Self::from_connection(Connection::open(&path)?)?;
+        Ok(Self { connection: Arc::new(Mutex::new(Connection::open(path)?)), ..file })
     }
 
     /// Returns a history that ends with the process.
@@ -97,8 +105,9 @@ impl HistoryFile {
         }
         let id = transaction.query_row("SELECT history_id FROM history", [], |row| row.get(0))?;
         transaction.commit()?;
-        connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")?;
-        Ok(Self { connection: Arc::new(Mutex::new(connection)), id })
+        connection.execute_batch("PRAGMA journal_mode = WAL")?;
+        let connection = Arc::new(Mutex::new(connection));
+        Ok(Self { writer: Arc::new(HistoryWriter::new(connection.clone())), connection, id })
     }
 
     /// Returns the transactions with `nonce`, the newest first.
@@ -112,9 +121,11 @@ impl HistoryFile {
             let connection = connection.lock();
             let mut statement = connection.prepare_cached(
                 "SELECT hash, is_reported, payment FROM transactions
-                 WHERE account = ? AND nonce = ? ORDER BY rowid DESC",
+                 WHERE account = ? AND nonce = ? AND coalesce(genesis_hash = ?, TRUE)
+                 ORDER BY rowid DESC",
             )?;
-            let parameters = params![account_id.encode_key(), nonce.to_be_bytes()];
+            let parameters =
+                params![account_id.encode_key(), nonce.to_be_bytes(), account_id.genesis_hash];
             let rows = statement.query_and_then(parameters, |row| {
                 let (hash, is_reported, bytes): (_, _, Option<Vec<u8>>) = row.try_into()?;
                 let hash = B256::new(hash);
@@ -129,7 +140,9 @@ impl HistoryFile {
                         signed: Bytes::new(),
                     },
                 };
-                Ok(Entry::new(hash, payment, is_reported))
+                let mut entry = Entry::new(hash, payment, is_reported);
+                entry.is_from_file = true;
+                Ok(entry)
             })?;
             rows.collect()
         })
@@ -147,81 +160,56 @@ impl HistoryFile {
             let connection = connection.lock();
             let mut statement = connection.prepare_cached(
                 "SELECT DISTINCT nonce FROM transactions INDEXED BY unreported_transactions
-                 WHERE account = ? AND effect_hash = ? AND NOT is_reported ORDER BY nonce",
+                 WHERE account = ? AND effect_hash = ? AND NOT is_reported
+                 AND coalesce(genesis_hash = ?, TRUE) ORDER BY nonce",
             )?;
-            let parameters = params![account_id.encode_key(), effect_hash.0];
+            let parameters =
+                params![account_id.encode_key(), effect_hash.0, account_id.genesis_hash];
             let rows = statement.query_map(parameters, |row| row.get(0).map(u64::from_be_bytes))?;
             Ok(rows.collect::<rusqlite::Result<_>>()?)
         })
         .await?
     }
 
-    /// Syncs the entries of each nonce in `references`, and deletes a referenced one that has ended.
-    ///
-    /// It reads the history under the file's lock, so no write overtakes a later one.
-    pub(super) async fn save_entries(&self, references: Vec<EntryReference>) -> Result<()> {
-        let connection = self.connection.clone();
-        tokio::task::spawn_blocking(move || {
-            let mut connection = connection.lock();
-            let transaction =
-                connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            for reference in &references {
-                write_entries(&transaction, reference)?;
-            }
-            Ok(transaction.commit()?)
-        })
-        .await?
+    /// Syncs the entries of the nonce of `reference`, and deletes the referenced one if it has ended.
+    pub(super) async fn save_entries(
+        &self,
+        reference: EntryReference,
+        timeout: Duration,
+    ) -> Result<()> {
+        let result = tokio::time::timeout(timeout, self.writer.queue_write(vec![reference], true));
+        result.await.map_err(|_| anyhow!("the write has not ended within the timeout"))?
     }
 
-    /// Like [`Self::save_entries`], for changes whose loss frees no nonce. A failure only warns.
-    pub(super) async fn save_outcomes(&self, references: Vec<EntryReference>, stop: &StopToken) {
+    /// Writes `is_reported` of `references` without a sync. A failure only warns.
+    pub(super) async fn save_reports(self, references: Vec<EntryReference>) {
+        self.writer.queue_write(references, false).await.unwrap_or_else(print_write_warning);
+    }
+
+    /// Like [`Self::save_entries`], for a refusal, whose loss frees no nonce. A failure only warns.
+    pub(super) async fn save_refusal(
+        &self,
+        reference: EntryReference,
+        timeout: Duration,
+        stop: &StopToken,
+    ) {
         let expire_write = async {
             stop.cancelled().await;
             sleep(STOP_WRITE_TIMEOUT).await;
             Err(anyhow!("the gateway stops, and the write has taken over {STOP_WRITE_TIMEOUT:?}"))
         };
-        if let Err(error) = tokio::select! {
-            result = self.save_entries(references) => result,
+        let result = tokio::select! {
+            result = self.save_entries(reference, timeout) => result,
             result = expire_write => result,
-        } {
-            drop(writeln!(
-                std::io::stderr(),
-                "warning: cannot write the --history-file: {error}; after a restart, the outcome \
-                 of this transaction is unknown"
-            ));
-        }
+        };
+        result.unwrap_or_else(print_write_warning);
     }
 }
 
-fn write_entries(connection: &Connection, reference: &EntryReference) -> Result<()> {
-    let EntryReference { history, account_id, nonce, hash } = reference;
-    let (account, entries) = (account_id.encode_key(), history.lock().get_entries(*nonce).to_vec());
-    if entries.iter().all(|entry| entry.hash != *hash) {
-        (connection.prepare_cached(
-            "DELETE FROM transactions WHERE account = ? AND nonce = ? AND hash = ? AND NOT is_reported",
-        )?)
-        .execute(params![account, nonce.to_be_bytes(), hash.0])?;
-    }
-    for Entry { hash, payment, is_reported, .. } in entries {
-        let payment = Payment { signed: Bytes::new(), ..payment };
-        (connection.prepare_cached(
-            "INSERT INTO transactions VALUES (?1, ?2, ?3, ?4, ?5, ?6) ON CONFLICT DO UPDATE
-             SET is_reported = max(is_reported, ?4), effect_hash = ?5, payment = ?6",
-        )?)
-        .execute(params![
-            account,
-            nonce.to_be_bytes(),
-            hash.0,
-            is_reported,
-            payment.effect_hash.0,
-            encode_value(&payment)
-        ])?;
-    }
-    // The lower bound keeps the rows if a caller gives a far too high nonce.
-    let [start, end] = [2, 1].map(|factor| nonce.saturating_sub(factor * MAX_NONCE_COUNT as u64));
-    (connection.prepare_cached(
-        "DELETE FROM transactions WHERE account = ? AND nonce >= ? AND nonce < ?",
-    )?)
-    .execute(params![account, start.to_be_bytes(), end.to_be_bytes()])?;
-    Ok(())
+fn print_write_warning(error: anyhow::Error) {
+    drop(writeln!(
+        std::io::stderr(),
+        "warning: cannot write the --history-file: {error}; after a restart, the outcome of this \
+         transaction is unknown"
+    ));
 }

@@ -4,6 +4,7 @@ mod call;
 mod error;
 mod history;
 mod history_file;
+mod history_writer;
 mod node;
 mod response;
 mod signer;
@@ -136,7 +137,7 @@ impl EthereumRpc {
             Ok(call) => answer_call(call).await,
             Err(error) => build_answer(&Value::Null, Err(RpcError::new(PARSE_ERROR, error))),
         };
-        response.commit_response(&self.history_file, stop).await;
+        response.commit_response(&self.history_file);
         answer
     }
 

@@ -165,6 +165,12 @@ impl EthereumNode {
         Ok(requested_id)
     }
 
+    /// Returns `None` after any failure, since a node can have pruned that block.
+    pub(super) async fn fetch_genesis_hash(&self) -> Option<B256> {
+        let block = self.call_method("eth_getBlockByNumber", json!(["0x0", false])).await.ok()?;
+        B256::deserialize(&block["hash"]).ok()
+    }
+
     /// Returns `None` on a chain without EIP-1559.
     async fn fetch_base_fee(&self) -> Result<Option<Quantity>> {
         let block = self.fetch_value("eth_getBlockByNumber", json!(["latest", false])).await?;

@@ -1,8 +1,5 @@
 //! What the response to one HTTP request tells its caller about payments.
 
-use std::mem;
-
-use keymend_http::StopToken;
 use parking_lot::Mutex;
 
 use super::history_file::{EntryReference, HistoryFile};
@@ -21,19 +18,22 @@ impl PendingResponse {
     }
 
     pub(super) fn add_report(&self, reference: EntryReference) {
+        let EntryReference { history, nonce, hash, .. } = &reference;
+        history.lock().update_entry(*nonce, *hash, |entry| entry.pending_report_count += 1);
         self.reports.lock().push(reference);
     }
 
-    /// Must directly precede the response.
-    pub(super) async fn commit_response(self, file: &HistoryFile, stop: &StopToken) {
-        let reports = mem::take(&mut *self.reports.lock());
-        for EntryReference { history, nonce, hash, .. } in &reports {
+    /// No await may lie between this and the response, since a caller could disconnect during it.
+    pub(super) fn commit_response(mut self, file: &HistoryFile) {
+        let reports = self.reports.get_mut();
+        for EntryReference { history, nonce, hash, .. } in reports.iter() {
             history.lock().update_entry(*nonce, *hash, |entry| entry.is_reported = true);
         }
         if !reports.is_empty() {
-            file.save_outcomes(reports, stop).await;
+            // The worker runs this task next, after the poll in which the connection sends the response.
+            tokio::spawn(file.clone().save_reports(reports.clone()));
         }
-        self.transmissions.lock().clear();
+        self.transmissions.get_mut().clear();
     }
 }
 
@@ -41,6 +41,11 @@ impl Drop for PendingResponse {
     fn drop(&mut self) {
         for EntryReference { history, nonce, hash, .. } in self.transmissions.get_mut() {
             history.lock().record_disconnect(*nonce, *hash);
+        }
+        for EntryReference { history, nonce, hash, .. } in self.reports.get_mut() {
+            history.lock().update_entry(*nonce, *hash, |entry| {
+                entry.pending_report_count = entry.pending_report_count.saturating_sub(1);
+            });
         }
     }
 }

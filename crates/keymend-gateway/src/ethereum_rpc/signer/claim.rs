@@ -81,7 +81,7 @@ impl Chain {
         let node_entry = self.find_node_entry(nonce).await?;
         // The lookup can have reached a lagging replica.
         let is_other_payment = |entry: &Entry| {
-            entry.is_reported && entry.payment.effect_hash != call.compute_effect_hash()
+            entry.may_be_reported() && entry.payment.effect_hash != call.compute_effect_hash()
         };
         if node_entry.is_none()
             && call.request.to != Some(self.account_id.address)
@@ -127,7 +127,7 @@ impl Chain {
             let with_id = |new: Option<Payment>, call_id| new.map(|new| Payment { call_id, ..new });
             if is_same_call && is_accepted {
                 // This can be a second withdrawal with equal fields.
-                if !call.is_repetition && (owner.is_acknowledged() || owner.is_reported) {
+                if !call.is_repetition && (owner.is_acknowledged() || owner.may_be_reported()) {
                     let error = RpcError::equal_transaction(nonce, hash);
                     return Err(error.with_data("transaction_id", hash.to_string().into()));
                 }

@@ -20,7 +20,7 @@ use keymend_wallet::ethereum::Quantity;
 use keymend_wallet::{Account, Error, SignedTransaction, Wallet};
 use parking_lot::Mutex;
 use serde_json::Value;
-use tokio::sync::RwLock;
+use tokio::sync::{OnceCell, RwLock};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::call::Call;
@@ -44,6 +44,7 @@ pub(super) struct Signer {
     nonce_lock: Arc<RwLock<()>>,
     file: HistoryFile,
     history: Arc<Mutex<History>>,
+    genesis_hash: OnceCell<Option<B256>>,
     ready_at: Instant,
     /// When a holder of `nonce_lock` last got a signature or a decision.
     progressed_at: Mutex<Instant>,
@@ -57,6 +58,7 @@ impl Signer {
             nonce_lock: Arc::default(),
             file,
             history: Arc::default(),
+            genesis_hash: OnceCell::new(),
             ready_at: Instant::now() + START_DELAY,
             progressed_at: Mutex::new(Instant::now()),
         }
@@ -72,7 +74,7 @@ impl Signer {
         if let Some(node) = node.filter(|_| !call.request.is_complete()) {
             let chain_id = node.fill_request(&mut call.request).await?;
             if call.request.nonce.is_none() {
-                let chain = self.get_chain(node, chain_id);
+                let chain = self.get_chain(node, chain_id).await;
                 let _guard = self.lock_nonces(wallet, true).await?;
                 let nonce = chain.find_next_nonce(call.compute_effect_hash()).await?;
                 call.request.nonce = Some(Quantity(U256::from(nonce)));
@@ -92,6 +94,7 @@ impl Signer {
     ) -> Result<B256> {
         let (guard, chain, nonce, claim) =
             run_until_stopped(stop, self.prepare_call(wallet, node, response, call)).await?;
+        let timeout = wallet.get_client().get_timeout();
         let (mut hash, is_acknowledged) = match claim {
             Claim::Accepted { hash, is_acknowledged } => {
                 drop(guard);
@@ -100,8 +103,9 @@ impl Signer {
             Claim::Send(payment) => {
                 let hash = payment.compute_hash();
                 response.add_transmission(chain.build_reference(nonce, hash));
-                let (is_refused, result) =
-                    self.spawn_transmission(guard, chain.clone(), stop, nonce, payment).await;
+                let (is_refused, result) = self
+                    .spawn_transmission(guard, chain.clone(), stop, timeout, nonce, payment)
+                    .await;
                 if let Some(attempt) = call.attempt.as_mut().filter(|_| is_refused) {
                     attempt.refused_in = Some(chain.file.id);
                 }
@@ -112,7 +116,6 @@ impl Signer {
             }
         };
         if !is_acknowledged {
-            let timeout = wallet.get_client().get_timeout();
             hash = chain.wait_for_mining(nonce, call, stop, timeout).await?;
         }
         response.add_report(chain.build_reference(nonce, hash));
@@ -130,7 +133,7 @@ impl Signer {
         if call.request.nonce.is_none() || call.attempt.is_some() {
             sleep_until(self.ready_at).await;
         }
-        let chain = self.get_chain(node, chain_id);
+        let chain = self.get_chain(node, chain_id).await;
         let guard = self.lock_nonces(wallet, call.request.nonce.is_none()).await?;
         let (nonce, node_entry) = match call.request.nonce {
             Some(Quantity(nonce)) => {
@@ -158,12 +161,14 @@ impl Signer {
         Ok((guard, chain, nonce, claim))
     }
 
-    fn get_chain(&self, node: &EthereumNode, chain_id: U256) -> Chain {
+    async fn get_chain(&self, node: &EthereumNode, chain_id: U256) -> Chain {
+        let genesis_hash = self.genesis_hash.get_or_init(|| node.fetch_genesis_hash()).await;
+        let genesis_hash = genesis_hash.map(|hash| hash.0);
         Chain {
             node: node.clone(),
             history: self.history.clone(),
             file: self.file.clone(),
-            account_id: AccountId { chain_id, address: self.address },
+            account_id: AccountId { chain_id, genesis_hash, address: self.address },
         }
     }
 

@@ -12,7 +12,7 @@ use crate::ethereum_rpc::response::PendingResponse;
 
 /// The age at which a transaction that the node's pending count lacks is sent again.
 const RESEND_DELAY: Duration = Duration::from_secs(2);
-/// The live transactions at which a nonce gets no new payment. Each costs a lookup.
+/// The unreported live transactions at which a nonce gets no new payment. Each costs a lookup.
 const MAX_CONTENDER_COUNT: usize = 32;
 
 /// Whether the node has a transaction with a nonce.
@@ -41,7 +41,7 @@ impl Chain {
             // A lagging replica can lack a payment of another process that a recent count has had.
             let is_counted = nonce < count
                 && !owner.may_resend()
-                && self.history.lock().get_entries(nonce).iter().any(|entry| entry.is_reported);
+                && self.history.lock().get_entries(nonce).iter().any(Entry::may_be_reported);
             if !is_counted
                 && (may_be_dropped || owner.is_missing || owner.status == Status::Unknown)
             {
@@ -98,8 +98,10 @@ impl Chain {
         let mut history = self.history.lock();
         history.update_entry(nonce, owner.hash, |entry| entry.is_missing = true);
         let entries = history.get_entries(nonce);
+        // A contender is reported only once it is mined, so those add up only over resets of a chain.
+        let contender_count = entries.iter().filter(|entry| !entry.is_reported).count();
         let is_reserved =
-            entries.len() >= MAX_CONTENDER_COUNT || entries.iter().any(Entry::is_acknowledged);
+            contender_count >= MAX_CONTENDER_COUNT || entries.iter().any(Entry::is_acknowledged);
         if is_rate_limited || is_reserved { Err(blocked) } else { Ok(NonceState::Vacant) }
     }
 
@@ -140,7 +142,6 @@ impl Chain {
                 None => last.hash,
             };
             // One earlier transaction answers one call, also within a batch.
-            self.history.lock().update_entry(nonce, hash, |entry| entry.is_reported = true);
             response.add_report(self.build_reference(nonce, hash));
             return Err(RpcError::equal_transaction(nonce, hash));
         }

@@ -26,17 +26,23 @@ impl Signer {
         guard: NonceGuard,
         chain: Chain,
         stop: &StopToken,
+        timeout: Duration,
         nonce: u64,
         payment: Payment,
     ) -> (bool, Result<bool>) {
         let stop = stop.clone();
         let task = tokio::spawn(async move {
             let _guard = guard;
-            let references = vec![chain.build_reference(nonce, payment.compute_hash())];
+            let reference = chain.build_reference(nonce, payment.compute_hash());
+            let mut refusal_timeout = timeout;
             let save_and_send = async {
-                match chain.file.save_entries(references.clone()).await {
+                match chain.file.save_entries(reference.clone(), timeout).await {
                     Ok(()) => chain.node.send_payment(&payment).await,
-                    Err(error) => Outcome::Refused(describe_file_error("write", &error)),
+                    Err(error) => {
+                        // The deletion is queued, but the call does not wait for the file again.
+                        refusal_timeout = Duration::ZERO;
+                        Outcome::Refused(describe_file_error("write", &error))
+                    }
                 }
             };
             let outcome = tokio::select! {
@@ -50,7 +56,7 @@ impl Signer {
             }
             let (is_refused, result) = chain.record_outcome(nonce, &payment, outcome);
             if is_refused {
-                chain.file.save_outcomes(references, &stop).await;
+                chain.file.save_refusal(reference, refusal_timeout, &stop).await;
             }
             (is_refused, result)
         });
