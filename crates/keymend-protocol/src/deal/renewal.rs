@@ -41,7 +41,7 @@ impl Lifecycle {
         else {
             return self.distribute_dealing(context, dealing_id, assignment, dealing);
         };
-        context.renew_stale_links();
+        context.renew_all_links();
         context.emit_event(Event::RefreshStarted(parent.record.clone()));
         if renew_links(context, &assignment).is_none() {
             return self.distribute_dealing(context, dealing_id, assignment, dealing);

@@ -65,6 +65,7 @@ pub(crate) fn handle_link_opened(context: &mut Context, link_id: LinkId, info: L
         liveness: Liveness::new(now),
         format: info.format,
         renew_at: now + context.rng.random_range(lifetime / 2..=lifetime * 3 / 4),
+        restart_at: None,
         introduction: Some(introduction.into()),
         challenge: Challenge::new(&info.secret, &info.public_key),
         claim: None,
@@ -169,12 +170,13 @@ fn advance_heartbeat_schedule(context: &mut Context, link_id: LinkId) -> bool {
 }
 
 /// S9: returns the peer of a working link that this node has dialed, and that no new connection has
-/// replaced within its lifetime.
+/// replaced within its lifetime, or by its `restart_at`.
 fn find_expired_session(context: &Context, link_id: LinkId) -> Option<NodeId> {
     let link = context.links.links.get(&link_id)?;
     let age = context.get_now() - link.opened_at;
     link.dialed.filter(|peer| {
-        age + HEARTBEAT_INTERVAL > context.limits.link_lifetime
+        (age + HEARTBEAT_INTERVAL > context.limits.link_lifetime
+            || link.restart_at.is_some_and(|time| context.get_now() >= time))
             && context.links.peers.get(peer).is_some_and(|peer| peer.link_id == Some(link_id))
             && context.is_responsive(*peer)
     })

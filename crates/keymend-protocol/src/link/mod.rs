@@ -157,6 +157,8 @@ struct Link {
     format: u8,
     /// When this end dials the link's replacement (S9).
     renew_at: Instant,
+    /// After a refresh: when the dialer starts a new session on this connection, unless it is replaced (S9).
+    restart_at: Option<Instant>,
     /// This node's, until the other end has echoed a heartbeat.
     introduction: Option<Box<Introduction>>,
     /// What the other end's process must sign.

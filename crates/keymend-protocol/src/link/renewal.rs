@@ -19,11 +19,18 @@ const SPREAD_MS: u64 = 10_000;
 const SECOND_DIAL_DELAY: Duration = Duration::from_secs(2);
 /// The same if sub-shares wait, and both ends act at once.
 const URGENT_SECOND_DIAL_DELAY: Duration = Duration::from_millis(500);
+/// If no new connection succeeds for this long, the session restarts on the old one.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Link {
     /// Both ends compute the same value.
     fn get_spread(&self) -> Duration {
         Duration::from_millis(self.seed.get_id() % SPREAD_MS)
+    }
+
+    /// Returns the time of a renewal that is requested at `now`, and for which nothing waits.
+    fn compute_spread_time(&self, now: Instant) -> Instant {
+        (self.opened_at + MIN_LINK_AGE).max(now) + self.get_spread()
     }
 }
 
@@ -46,20 +53,22 @@ impl Context {
         self.advance_renewal(peer, due_at + delay);
     }
 
-    /// Has the stale links replaced within seconds. A later move can send sub-shares on any of them.
-    pub(crate) fn renew_stale_links(&mut self) {
-        let stale = self.links.peers.keys().copied().filter(|peer| self.is_link_stale(*peer));
-        for peer in stale.collect::<Vec<_>>() {
-            let spread = self.links.find_link(peer).map(Link::get_spread).unwrap_or_default();
+    /// Has every link replaced within a minute. Any of them can have delivered the old share, and can
+    /// carry the sub-shares of a later move.
+    pub(crate) fn renew_all_links(&mut self) {
+        for peer in Vec::from_iter(self.links.peers.keys().copied()) {
+            let Some(link) = self.links.find_link(peer) else { continue };
             let delay = SECOND_DIAL_DELAY * u32::from(self.id > peer);
-            self.advance_renewal(peer, self.get_now() + spread + delay);
+            self.advance_renewal(peer, link.compute_spread_time(self.get_now()) + delay);
         }
     }
 
     fn advance_renewal(&mut self, peer: NodeId, renew_at: Instant) {
+        let now = self.get_now();
         let link_id = self.links.peers.get(&peer).and_then(|peer| peer.link_id);
         if let Some(link) = link_id.and_then(|link_id| self.links.links.get_mut(&link_id)) {
             link.renew_at = link.renew_at.min(renew_at);
+            link.restart_at.get_or_insert(link.compute_spread_time(now) + RENEWAL_TIMEOUT);
             schedule_dial(self, peer);
         }
     }

@@ -76,6 +76,47 @@ fn refresh_fails_while_no_tls_session_can_be_renewed() {
 }
 
 #[test]
+fn sessions_of_a_refresh_end_within_a_minute_while_new_connections_fail() {
+    for age in [SECOND, 45 * SECOND, 2 * MINUTE] {
+        let (mut cluster, key, key_id, holders) = start_with_key(5);
+        cluster.run_for(age);
+        // Older sessions are replaced before the refresh.
+        cluster.set_dials_blocked(age < MINUTE);
+        cluster.refresh_key(holders[0], key_id).unwrap();
+        cluster.run_for(SECOND);
+        cluster.set_dials_blocked(true);
+        let take_steps = record_steps(&mut cluster);
+        let mut signatures = Vec::new();
+        for _ in 0..580 {
+            signatures.push(cluster.send_sign_request(holders[0], &key));
+            cluster.run_for(SECOND / 10);
+        }
+        let steps = take_steps();
+        assert_eq!(steps.len(), 5 * 4, "age {age:?}");
+        assert!(steps.values().all(|steps| *steps == [Step::NewSession]), "{steps:?}");
+        for handle in signatures {
+            let reply = cluster.wait_for_reply(handle);
+            assert!(reply.result.is_ok() && reply.latency < SECOND * 3 / 10, "{reply:?}");
+        }
+        cluster.run_for(5 * MINUTE);
+        assert_eq!(take_steps(), BTreeMap::new());
+    }
+}
+
+/// The sub-shares of the move or the repair that has delivered the old share determine it too.
+#[test]
+fn young_sessions_with_other_nodes_end_within_a_minute_of_a_refresh() {
+    let (mut cluster, _, key_id, holders) = start_with_key(7);
+    cluster.run_for(SECOND);
+    let take_steps = record_steps(&mut cluster);
+    cluster.refresh_key(holders[0], key_id).unwrap();
+    cluster.run_for(59 * SECOND);
+    let mut steps = take_steps();
+    steps.retain(|_, steps| steps.last() == Some(&Step::NewSession));
+    assert_eq!(steps.len(), 7 * 6 - 2, "each link of a holder is renewed");
+}
+
+#[test]
 fn continuous_refreshes_renew_a_link_twice_a_minute_and_delay_no_signature() {
     for scheme in [Scheme::Ed25519, Scheme::EcdsaSecp256k1] {
         let link_delay = Duration::from_millis(12);
