@@ -16,4 +16,8 @@ and at most 2 holders there are unheard. Two corrupt nodes or one zone cannot ca
 
 **Open.** The note is not stored. A second restart, before the former holders have suggested the key, loses it (`restored_majorities_omit_no_key_of_a_retired_layout_after_a_second_restart` expects that failure). So does an entry node or a holder of 0.2.0-alpha.4.
 
+**Tried.** A prototype in the simulator kept the note across restarts. `restored_majorities_omit_no_key_of_a_retired_layout_after_a_second_restart` then passed. But a restart is also all that ends the cost above:
+3 holders that were merely down during a retirement still answered `unavailable` for a free name beside 3 stopped former holders, after 2 restarts and 4 minutes. Without the prototype they answered `key_not_found`.
+So a stored note needs an end. A timeout only moves the omission, because the former holders can start later. Their confirmation that they have suggested every key needs a new message, and a rule for those that never return. That was not built.
+
 **Test.** `restored_majorities_omit_no_key_of_a_retired_layout` replaces the test that asserted the omission.
