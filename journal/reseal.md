@@ -25,7 +25,8 @@ Claim: after a crash or an error at any point, exactly one of the two keys opens
    since a MAC would tell the next start to skip its verification. The markers, the catalog and the audit log do not depend on the key, and stay.
 6. The new key must outlast the command. It is loaded from the configuration with which the node will start, twice, and a key file is synced with its directory.
 7. Before the commit, each old file gets a hard link in `resealed-C`, which is synced. After the moves and their sync, `open` overwrites and syncs each file there that has no other name, and then removes the subdirectory.
-   A file that the data directory still names has 2 links, so no order of crashes overwrites it. The same step overwrites the copies of an uncommitted reseal.
+   A file that the data directory still names has 2 links, so no order of crashes overwrites it. The same step overwrites the copies of an uncommitted reseal, and the links that 0.2.0-alpha.4 has moved to the data directory.
+   An error of this step fails no `open`, but it refuses each further reseal, so no commit installs outdated copies ([why](bugs/reseal-erasure-prevented-a-start.md)).
 
 Limits: the comparison reads the page cache, not the device. The old key opens the free blocks of files that were replaced before the reseal. A key command that gives the same key twice and then loses it, like a token
 that is later erased, needs the escrow. A copy of the directory that is taken between the commit and the last move has files of both keys; the node opens it, but `node salvage` needs `resealed-C/shares` as a further source.

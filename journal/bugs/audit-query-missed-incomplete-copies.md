@@ -11,6 +11,8 @@ So a log lacks its end if it has neither a final checkpoint nor a ring, or if th
 
 **Rejected.** A `stopped` event with a check of the cluster version would report the intact logs of incarnations that an earlier release ran.
 
+A start on such a copy [records the missing ring](start-hid-a-missing-audit-ring.md).
+
 **Limits.** Copies that equal what the directories once were cannot be told from copies of that time, as when all logs of a cell are restored to one instant. Only a record outside the cell could show it.
 That includes a log that is cut at an earlier stop, or beside a ring without a synced record. The mark detects accidents: whoever edits a copy can also add a ring.
 

@@ -10,6 +10,6 @@
 
 **Rejected.** Logging once the key ID is known would miss a dealer that crashes after its sub-shares have left.
 
-**Cost.** A second line per key and holder, which counts in the quota of creations and in the backlog. [The time of a bulk creation](power-loss-lost-the-events-of-keys.md) includes it.
+**Cost.** A second line per key and holder, which counts in the quota of creations and in the backlog. [The time of a bulk creation](event-ring-missed-events.md#the-time-of-a-bulk-creation) includes it.
 
 **Tests.** `creation_logs_its_dealings`.

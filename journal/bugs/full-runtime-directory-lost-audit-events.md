@@ -8,6 +8,8 @@
 
 **Fix.** It counts as a full backlog: the node has `audit_unavailable` until the log or the directory takes the events. In the same run it then refused after 1,270 signatures, and all had a row.
 
+That covered only `ENOSPC` at first; [any error counts now](unwritable-runtime-directory-lost-audit-events.md).
+
 **Cost.** With a small runtime directory, signing survives a shorter stall.
 
 **Limit.** The outputs that already wait when the spill fails still leave.

@@ -10,7 +10,7 @@
 `version_settled` and `erased` describe a write that has succeeded, so the ring gets a copy when the write starts (`Action::AuditAhead`), and the log gets the event afterwards, as before.
 
 **Argument.** A record carries the ID of its commit's last write. It is freed only after the node has handled that write's outcome, and a sync of the log has covered every event recorded until then.
-So from before the write until the log's sync, one durable file has the event. A replay skips a copy if the open file has the event with the same or a later time, and the file goes only after the next sync.
+So, from the finalization of directory format 6 on, from before the write until the log's sync, one durable file has the event. A replay skips a copy if the open file has the event with the same or a later time, and the file goes only after the next sync.
 
 | Option | Verdict |
 |---|---|
@@ -33,7 +33,9 @@ The new build also logs `dealt` for each creation.
 | New | 85.0 | 225 | 218 |
 | 144918aa | 88.6 | 227 | 225 |
 
-**Limits.** A crash between the two writes leaves the event of a write that the node repeats after its start. If the ring cannot be written, the commit goes ahead, since a full volume must not stop an erasure or a freeze.
+The [corrections of this fix](event-ring-missed-events.md) have a later measurement.
+
+**Limits.** Before the finalization, no event has a copy. A crash between the two writes leaves the event of a write that the node repeats after its start. If no ring can be written, because of an error, a full volume or 65,536 commits during one stall, the commit goes ahead, since a full volume must not stop an erasure or a freeze.
 The events of repairs, and the `dealt` of a node that then stores nothing, keep their window of about 400 ms. A helper must contribute with both volumes full or stalled (R10), so it can wait for neither.
 A write ahead of `repaired_range` would add a sync to every commit of a rebuild.
 

@@ -10,6 +10,8 @@
 
 **Wrong guess.** The first device model let a file leave the subdirectory without reaching the data directory, and so lost the shares. No design survives a rename that is not atomic.
 
+**Regressions.** [An error of the overwrite prevented a start, and a rollback kept the links](reseal-erasure-prevented-a-start.md).
+
 **Cost.** One more write of each file's length. The file system must have hard links.
 
 **Tests.** `one_key_opens_all_content_after_a_power_loss_at_any_sync` and `backup_of_hard_links_is_not_overwritten`. `one_key_opens_all_content_after_a_kill_or_an_error_at_any_step` now requires a failure for each error.

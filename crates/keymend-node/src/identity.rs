@@ -70,7 +70,12 @@ pub fn initialize_node_with_derived_id(config: &Config) -> Result<(NodeId, Publi
 pub(crate) fn open_directory(config: &Config) -> Result<(DataDirectory, StartFile), NodeError> {
     let (cluster, sealing_key) = load_inputs(config)?;
     let (cluster_id, node_id) = (cluster.get_cluster_id().0, config.node_id.0);
-    Ok((DataDirectory::open(&config.data_directory, cluster_id, node_id, &sealing_key)?, cluster))
+    let mut directory =
+        DataDirectory::open(&config.data_directory, cluster_id, node_id, &sealing_key)?;
+    if let Err(error) = directory.check_reseal_erasure() {
+        tracing::warn!(%error, "cannot erase a file of a reseal, which another sealing key opens");
+    }
+    Ok((directory, cluster))
 }
 
 /// Also selects the arithmetic, because every use of a data directory starts here.

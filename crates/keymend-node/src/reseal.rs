@@ -25,7 +25,7 @@ pub fn reseal_node(
     // This also completes a committed change.
     match open_with(&new_key) {
         Err(StoreError::WrongSealingKey { .. }) => {}
-        result => return Ok(result.map(|_| None)?),
+        result => return Ok(result?.check_reseal_erasure().map(|()| None)?),
     }
     let directory = open_with(&old_key)?;
     // The shares must not depend on a key that the next start cannot load.

@@ -43,6 +43,7 @@ pub struct DataDirectory {
     format: AtomicU32,
     /// D2: the stamp of each small file when it was last read or written; `None` if it was absent.
     expected_stamps: Mutex<BTreeMap<&'static str, Option<FileStamp>>>,
+    reseal_erasure_error: Option<StoreError>,
 }
 
 impl DataDirectory {
@@ -91,8 +92,13 @@ impl DataDirectory {
         let path = path.as_ref();
         let header = FileHeader::new(cluster_id, node_id, sealing_key);
         let lock = lock_directory(path)?;
-        finish_reseal(path, &header, sealing_key)?;
-        Self::open_locked(path, header, sealing_key, lock)
+        let reseal_erasure_error = finish_reseal(path, &header, sealing_key)?;
+        Ok(Self { reseal_erasure_error, ..Self::open_locked(path, header, sealing_key, lock)? })
+    }
+
+    /// D4: fails, once, if [`Self::open`] could not erase a file that a reseal has left.
+    pub fn check_reseal_erasure(&mut self) -> Result<(), StoreError> {
+        self.reseal_erasure_error.take().map_or(Ok(()), Err)
     }
 
     /// Returns the incarnation seed, after the checks of [`Self::open`]. It takes no lock, so a
@@ -129,6 +135,7 @@ impl DataDirectory {
             header,
             share_cipher: derive_share_cipher(&header, sealing_key),
             lock: Arc::new(lock),
+            reseal_erasure_error: None,
         })
     }
 

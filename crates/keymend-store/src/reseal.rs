@@ -4,17 +4,19 @@
 //! replacement of the identity file commits the change. Whoever opens the directory next installs
 //! the copies of its own key, and overwrites the files that they replace, or any other copies.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Read};
 use std::num::NonZeroUsize;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use zeroize::Zeroizing;
 
 use crate::directory::{IDENTITY_FILE_NAME, IdentityFile};
 use crate::error::IoContext;
-use crate::file::{list_directory, sync_parent_directory, write_atomically};
+use crate::file::{
+    list_directory, remove_file_if_present, sync_parent_directory, write_atomically,
+};
 use crate::header::FileHeader;
 use crate::shares::set_aside::list_set_aside_files;
 use crate::{
@@ -32,9 +34,11 @@ const BATCH_LENGTH: usize = 4096;
 ///
 /// After an error or a crash, exactly one of the two keys opens the directory, with all its content.
 pub fn reseal_directory(
-    directory: DataDirectory,
+    mut directory: DataDirectory,
     new_key: &SealingKey,
 ) -> Result<usize, StoreError> {
+    // The commit would install the outdated copies of a remaining staging directory.
+    directory.check_reseal_erasure()?;
     let (path, FileHeader { cluster_id, node_id, .. }) = (directory.get_path(), directory.header);
     let header = FileHeader::new(cluster_id, node_id, new_key);
     if header.key_check == directory.header.key_check {
@@ -47,31 +51,44 @@ pub fn reseal_directory(
     let identity_path = staging_path.join(IDENTITY_FILE_NAME);
     let identity = fs::read(&identity_path).add_context("read", &identity_path)?;
     write_atomically(&path.join(IDENTITY_FILE_NAME), &identity)?;
-    finish_reseal(path, &header, new_key).map(|()| record_count)
+    finish_reseal(path, &header, new_key)?.map_or(Ok(record_count), Err)
 }
 
 /// Completes or undoes an interrupted [`reseal_directory`] in the locked directory at `path`. It
 /// changes nothing unless `sealing_key` opens the identity file.
+///
+/// Returns the first error in the erasure of the files that are no longer in use. The directory is
+/// usable despite it, and the next call repeats the erasure.
 pub(crate) fn finish_reseal(
     path: &Path,
     header: &FileHeader,
     sealing_key: &SealingKey,
-) -> Result<(), StoreError> {
-    for staging_path in list_directory(path)? {
-        let name = staging_path.file_name().unwrap_or_default().to_string_lossy();
-        if !name.starts_with(STAGING_PREFIX) {
-            continue;
-        }
-        IdentityFile::read(path)?.unseal_seed(header, sealing_key)?;
-        // An earlier process may have ended between the commit and its sync.
-        sync_parent_directory(&staging_path)?;
-        if name == get_staging_name(header) {
-            install_files(&staging_path, path)?;
-        }
-        erase_directory(&staging_path)?;
-        sync_parent_directory(&staging_path)?;
+) -> Result<Option<StoreError>, StoreError> {
+    let sealed_names = ClusterStatePart::ALL.map(ClusterStatePart::get_file_name);
+    let sealed_names = [&sealed_names[..], &[IDENTITY_FILE_NAME, SHARE_FILE_NAME]].concat();
+    let mut leftover_paths = list_directory(path)?;
+    leftover_paths.retain(|path| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        // C4: 0.2.0-alpha.4 moves the hard links to the data directory, together with the copies.
+        name.starts_with(STAGING_PREFIX)
+            || name.strip_prefix(REPLACED_PREFIX).is_some_and(|name| sealed_names.contains(&name))
+    });
+    let Some(first_path) = leftover_paths.first() else { return Ok(None) };
+    IdentityFile::read(path)?.unseal_seed(header, sealing_key)?;
+    // An earlier process may have ended between the commit and its sync.
+    sync_parent_directory(first_path)?;
+    let staging_path = path.join(get_staging_name(header));
+    if leftover_paths.contains(&staging_path) {
+        install_files(&staging_path, path)?;
     }
-    Ok(())
+    let results = leftover_paths.iter().map(|path| {
+        match path.is_dir() {
+            true => erase_directory(path)?,
+            false => overwrite_file(path).and_then(|()| remove_file_if_present(path))?,
+        }
+        sync_parent_directory(path)
+    });
+    Ok(results.fold(Ok(()), Result::and).err())
 }
 
 fn get_staging_name(header: &FileHeader) -> String {
@@ -89,24 +106,31 @@ fn link_replaced_files(staging_path: &Path, path: &Path) -> Result<(), StoreErro
     sync_parent_directory(&staging_path.join(IDENTITY_FILE_NAME))
 }
 
-/// Removes `staging_path`, after overwriting each of its files that has no other name. Another name
-/// is that of a file in use, or of an operator's backup.
+/// Removes `staging_path`, after overwriting its files.
 fn erase_directory(staging_path: &Path) -> Result<(), StoreError> {
-    for path in list_directory(staging_path)? {
-        let metadata = fs::symlink_metadata(&path).add_context("inspect", &path)?;
-        if metadata.is_file() && metadata.nlink() == 1 {
-            let result = File::options().write(true).open(&path).and_then(|mut file| {
-                io::copy(&mut io::repeat(0).take(metadata.len()), &mut file)?;
-                file.sync_data()
-            });
-            match result {
-                // Only a copy-on-write file system needs space for that, and it keeps the old blocks anyway.
-                Err(error) if error.kind() == ErrorKind::StorageFull => {}
-                result => result.add_context("overwrite", &path)?,
-            }
-        }
-    }
+    let paths = list_directory(staging_path)?;
+    paths.iter().map(|path| overwrite_file(path)).fold(Ok(()), Result::and)?;
     fs::remove_dir_all(staging_path).add_context("remove", staging_path)
+}
+
+/// Overwrites the file at `path` unless it has another name, which is that of a file in use, or of an
+/// operator's backup.
+fn overwrite_file(path: &Path) -> Result<(), StoreError> {
+    let metadata = fs::symlink_metadata(path).add_context("inspect", path)?;
+    if !metadata.is_file() || metadata.nlink() > 1 {
+        return Ok(());
+    }
+    let result = fs::set_permissions(path, Permissions::from_mode(0o600))
+        .and_then(|()| File::options().write(true).open(path))
+        .and_then(|mut file| {
+            io::copy(&mut io::repeat(0).take(metadata.len()), &mut file)?;
+            file.sync_data()
+        });
+    match result {
+        // Only a copy-on-write file system needs space for that, and it keeps the old blocks anyway.
+        Err(error) if error.kind() == ErrorKind::StorageFull => Ok(()),
+        result => result.add_context("overwrite", path),
+    }
 }
 
 fn install_files(staging_path: &Path, path: &Path) -> Result<(), StoreError> {

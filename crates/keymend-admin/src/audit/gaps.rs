@@ -32,6 +32,8 @@ pub struct LogCoverage {
     pub witnessed: WitnessedCheckpoints,
     /// By the last checkpoint of each directory: whether one with that checkpoint has its log's end.
     complete_ends: BTreeMap<(PublicKey, u64), bool>,
+    /// The time of the next checkpoint, by the last one before each start that found no ring.
+    pub missing_rings: BTreeMap<(PublicKey, u64), u64>,
     first_checkpoints_ms: BTreeMap<PublicKey, u64>,
     last_checkpoints_ms: BTreeMap<PublicKey, u64>,
     /// The time of the signer's next checkpoint, by each result of `list_uncontinued_ends`.
@@ -59,6 +61,16 @@ impl LogCoverage {
         let time_ms = *self.last_checkpoints_ms.get(signer)?;
         let is_complete = *self.complete_ends.get(&(*signer, time_ms))?;
         (!is_complete).then_some(MissingPeriod { start_ms: Some(time_ms), end_ms: None })
+    }
+
+    /// Returns the periods of the rings of `signer` that a start lacked, and that no directory has.
+    fn list_missing_rings(&self, signer: PublicKey) -> impl Iterator<Item = MissingPeriod> {
+        (self.missing_rings.range((signer, 0)..=(signer, u64::MAX)))
+            .filter(|(checkpoint, _)| self.complete_ends.get(checkpoint) != Some(&true))
+            .map(|(&(_, start_ms), &end_ms)| MissingPeriod {
+                start_ms: Some(start_ms),
+                end_ms: Some(end_ms),
+            })
     }
 
     /// Returns the last checkpoint before each absent successor of a compressed file.
@@ -126,6 +138,7 @@ impl LogCoverage {
             let is_absent = !self.first_checkpoints_ms.contains_key(public_key);
             let mut periods = self.witnessed.list_missing_periods(public_key);
             periods.extend(self.find_missing_end(public_key));
+            periods.extend(self.list_missing_rings(*public_key));
             periods.retain(|period| period.start_ms < Some(until_ms.unwrap_or(u64::MAX)));
             for MissingPeriod { start_ms, end_ms } in &periods {
                 if let (Some(start_ms), None) = (start_ms, end_ms.or(replaced_at_ms)) {

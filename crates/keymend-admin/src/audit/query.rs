@@ -163,7 +163,7 @@ impl Query<'_> {
         let (mut unsigned_events, mut segments) = (Vec::new(), Vec::<Segment>::new());
         let (mut is_full, mut last_checkpoint, mut last_file_end) = (false, None, None);
         let (mut runs, mut run) = (Vec::new(), None::<CheckpointRun>);
-        let mut has_end = true;
+        let (mut has_end, mut checkpoint_without_ring) = (true, None);
         let is_closed = list_log_files(directory)
             .is_ok_and(|files| files.last().is_some_and(AuditFile::is_compressed));
         self.read_signed_log(directory, |entry| match entry {
@@ -181,6 +181,10 @@ impl Query<'_> {
                 }
             }
             LogEntry::MissingEnd => has_end = false,
+            LogEntry::MissingRing => {
+                has_end = false;
+                checkpoint_without_ring = last_checkpoint;
+            }
             LogEntry::Restart => runs.extend(run.take()),
             LogEntry::Checkpoint((node_id, signer), time_ms, sequence) => {
                 runs.extend(run.take_if(|run| run.signer != signer));
@@ -188,7 +192,10 @@ impl Query<'_> {
                     .add_checkpoint(sequence, time_ms);
                 self.rows.lock().add_witness(index, node_id, unsigned_events.drain(..));
                 self.coverage.lock().add_checkpoint(signer, time_ms);
-                last_checkpoint = Some((signer, time_ms));
+                (last_checkpoint, has_end) = (Some((signer, time_ms)), true);
+                if let Some(checkpoint) = checkpoint_without_ring.take() {
+                    self.coverage.lock().missing_rings.insert(checkpoint, time_ms);
+                }
                 if let Some(segment) = segments.last_mut() {
                     segment.first_checkpoint.get_or_insert((signer, time_ms));
                 }

@@ -422,6 +422,8 @@ impl Driver {
         self.scheduler.submit_remaining_jobs(|| self.node.has_concurrent_recoveries());
         if !self.writes.is_empty() && (self.pacer.get_commit_time() <= now || self.is_stopping) {
             self.pacer.record_commit(now);
+            // The write of a finalization needs the directory format that it allows.
+            self.publish_clients();
             let events = self.services.audit.take_write_ahead_events();
             self.services.store.submit_writes(std::mem::take(&mut self.writes), events);
         }

@@ -30,10 +30,13 @@ pub(super) struct StartBody {
 }
 
 /// Marks a reopened log. The lines that were unsigned could have changed while it was closed.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct RestartBody {
     pub(super) unsigned_line_count: u64,
     pub(super) discarded_byte_count: u64,
+    /// Whether the directory had neither a final checkpoint nor the ring of the previous process.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_ring_missing: bool,
 }
 
 /// A signature over all earlier lines.

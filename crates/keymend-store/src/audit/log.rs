@@ -35,6 +35,7 @@ pub struct AuditLog {
     is_final: Option<bool>,
     pub(super) current_file: OpenFile,
     is_resumed: bool,
+    is_ring_missing: bool,
     /// The closed files that await a sync, oldest first.
     unsynced_files: Vec<OpenFile>,
     /// How many of them the running sync covers, together with their successors.
@@ -73,6 +74,8 @@ pub struct RingReplay {
     pub event_count: usize,
     /// The new path of a ring that could not be read completely, and the error.
     pub unreadable_ring: Option<(PathBuf, StoreError)>,
+    /// Whether the earlier process had a ring that the directory lacks.
+    pub is_ring_missing: bool,
 }
 
 type SignFunction = dyn FnMut(&[u8]) -> [u8; 64] + Send;
@@ -109,9 +112,9 @@ impl AuditLog {
         // D1: zeros can be misread lines.
         unfinished_files.iter().try_for_each(|file| file.set_aside(get_time_ms()))?;
         let is_resumed = !files.is_empty();
-        let current_file = match files.pop() {
+        let (current_file, is_ring_missing) = match files.pop() {
             Some(newest_file) => OpenFile::resume(&directory, newest_file)?,
-            None => OpenFile::create(&directory, ChainHead::default())?,
+            None => (OpenFile::create(&directory, ChainHead::default())?, false),
         };
         if let Some(max_file_count) = options.max_file_count
             && count_free_bytes(&directory)? < options.min_free_bytes
@@ -132,6 +135,7 @@ impl AuditLog {
             is_final: None,
             current_file,
             is_resumed,
+            is_ring_missing,
             unsynced_files: Vec::new(),
             syncing_file_count: 0,
             excess_files: Vec::new(),
@@ -173,7 +177,7 @@ impl AuditLog {
         let unreadable_ring = error.map(set_aside).transpose()?;
         // Without this file, a reader only reports that the log can be incomplete.
         drop(create_empty_ring(&self.directory));
-        Ok(RingReplay { event_count, unreadable_ring })
+        Ok(RingReplay { event_count, unreadable_ring, is_ring_missing: self.is_ring_missing })
     }
 
     /// Appends those of an earlier process's `events` that the open file lacks, and returns their number.
@@ -198,7 +202,7 @@ impl AuditLog {
         if !events.is_empty() {
             // No signature covered these events while the node was stopped.
             let body =
-                RestartBody { unsigned_line_count: events.len() as u64, discarded_byte_count: 0 };
+                RestartBody { unsigned_line_count: events.len() as u64, ..Default::default() };
             self.append_events(&events)?;
             self.current_file.append_lines(RESTART_KIND, [&*encode_body(&body)])?;
         }

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use super::AuditFile;
 use super::file_copy::FileCopy;
 use super::line::{
-    CHECKPOINT_KIND, ChainHead, Line, RESTART_KIND, RestartBody, START_KIND, StartBody,
-    encode_body, trim_line,
+    CHECKPOINT_KIND, ChainHead, CheckpointBody, Line, RESTART_KIND, RestartBody, START_KIND,
+    StartBody, encode_body, trim_line,
 };
+use super::ring::get_ring_path;
 use super::sync_job::FileSync;
 use crate::error::IoContext;
 use crate::file::{
@@ -62,7 +63,8 @@ impl OpenFile {
     }
 
     /// Continues from the last well-formed line. Damaged complete lines stay for the verifier.
-    pub(super) fn resume(directory: &Path, name: AuditFile) -> Result<Self, StoreError> {
+    /// Also returns [`RestartBody::is_ring_missing`].
+    pub(super) fn resume(directory: &Path, name: AuditFile) -> Result<(Self, bool), StoreError> {
         name.select_form(false)?;
         sync_parent_directory(&name.plain_path)?;
         let stamp = FileStamp::read(&name.plain_path);
@@ -77,7 +79,10 @@ impl OpenFile {
             Some(line) => line.get_next_head(),
             None => ChainHead { sequence: name.first_sequence, ..ChainHead::default() },
         };
+        let is_final = (lines.clone().find(|line| line.kind == CHECKPOINT_KIND))
+            .and_then(|line| serde_json::from_str::<CheckpointBody>(line.body).ok()?.is_final);
         let body = RestartBody {
+            is_ring_missing: is_final == Some(false) && !get_ring_path(directory).exists(),
             unsigned_line_count: lines.take_while(|line| line.kind != CHECKPOINT_KIND).count()
                 as u64,
             discarded_byte_count: (content.len() - length) as u64,
@@ -93,7 +98,7 @@ impl OpenFile {
             file
         };
         file.head.append_line(RESTART_KIND, &encode_body(&body), &mut file.content.tail);
-        Ok(file)
+        Ok((file, body.is_ring_missing))
     }
 
     fn open(

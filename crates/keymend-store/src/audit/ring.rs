@@ -88,6 +88,11 @@ impl RingFile {
         !is_same_file(&self.file, &self.path)
     }
 
+    /// Closes the file, and returns its path.
+    pub fn into_path(self) -> PathBuf {
+        self.path
+    }
+
     /// Removes the file, whose events must be durable in the log.
     pub fn remove(self) -> Result<(), StoreError> {
         remove_file_if_present(&self.path)
@@ -139,7 +144,8 @@ impl Ring {
     }
 
     /// Encodes as many of the numbered `events` as a segment takes. Those up to `logged_number` are
-    /// durable in the log. Fails if the ring is full, or the first event exceeds a segment.
+    /// durable in the log. Fails with `FileTooLarge` if the ring is full, and also if the first event
+    /// exceeds a segment.
     pub fn prepare_write<'a>(
         &mut self,
         events: impl Iterator<Item = (u64, &'a [u8])> + Clone,
@@ -166,7 +172,7 @@ impl Ring {
             self.segment_index = match self.last_numbers.iter().position(is_free) {
                 Some(index) => index,
                 None if used_count * SEGMENT_BYTES >= MAX_RING_BYTES => {
-                    return Err(io::Error::other("the ring is full"));
+                    return Err(io::Error::new(ErrorKind::FileTooLarge, "the ring is full"));
                 }
                 None => {
                     // The zeros after the record allocate the blocks of the next ones.

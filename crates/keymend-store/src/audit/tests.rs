@@ -468,6 +468,7 @@ fn list_entries(directory: &TempDir) -> Vec<String> {
             LogEntry::Checkpoint(..)
             | LogEntry::Restart
             | LogEntry::MissingEnd
+            | LogEntry::MissingRing
             | LogEntry::Start(_)
             | LogEntry::FileEnd(_) => {}
         },

@@ -144,6 +144,8 @@ pub enum LogEntry<'a, S> {
     Checkpoint(S, u64, u64),
     /// Another process continues the log.
     Restart,
+    /// That process found no ring, so the events after the previous checkpoint can be incomplete.
+    MissingRing,
     /// The start of the first file, or of the first after an error. Nothing before it was verified.
     Start(ChainHead),
     /// The end of an intact file.
@@ -326,10 +328,13 @@ impl<S, F: FnMut(&[u8; 32], &[u8], &[u8; 64]) -> Option<S>, G: FnMut(LogEntry<'_
                 (self.on_entry)(LogEntry::Event(line.body));
             }
             RESTART_KIND => {
-                let line_count = parse_body::<RestartBody>(line)?.unsigned_line_count;
+                let RestartBody { unsigned_line_count, is_ring_missing, .. } = parse_body(line)?;
                 report.late_signed_line_count =
-                    report.late_signed_line_count.saturating_add(line_count);
+                    report.late_signed_line_count.saturating_add(unsigned_line_count);
                 (self.on_entry)(LogEntry::Restart);
+                if is_ring_missing {
+                    (self.on_entry)(LogEntry::MissingRing);
+                }
             }
             CHECKPOINT_KIND => {
                 let CheckpointBody { time_ms, public_key, signature, is_final } = parse_body(line)?;

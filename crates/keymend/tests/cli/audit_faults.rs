@@ -6,7 +6,9 @@ use std::{fs, io};
 use keymend_client::{Client, ClientOptions};
 use keymend_protocol::api::{Payload, SignArguments};
 use keymend_protocol::{KeyId, RequestId};
-use keymend_store::audit::{AuditFile, list_log_files, list_named_rings, read_ring_events};
+use keymend_store::audit::{
+    AuditFile, list_log_files, list_named_rings, read_ring, read_ring_events,
+};
 use keymend_testbed::{ClusterOptions, LocalCluster};
 
 use crate::approval::build_enrollment;
@@ -20,6 +22,7 @@ const SCHEME_NAMES: [&str; 3] = ["ed25519", "bip340", "ecdsa-secp256k1"];
 /// While `sync-fails` exists, each sync fails; during a stall, only the first of each process.
 /// While `sync-lags` exists, each sync takes 300 ms more. `NAME-stalls` spares a node whose `IS_SPARED` is 1.
 /// `fsync-N.jsonl` gets the synced length of each `audit-N.jsonl`. A write of the ring is also a sync.
+/// Each read of the second block of `bad-block.audit-ring` fails.
 const VOLUME_LIBRARY_SOURCE: &str = r#"
 #include <errno.h>
 #include <fcntl.h>
@@ -52,6 +55,12 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
     if (observe_call(file, "write", target)) usleep(1000 * atoi(getenv("DELAY_MS")));
     if (strstr(target, "/.ring") && (observe_call(file, "sync", target) < 0 || usleep(10000))) return -1;
     return syscall(SYS_pwrite64, file, bytes, length, offset);
+}
+ssize_t pread64(int file, void *bytes, size_t length, off_t offset) {
+    char path[32], target[4096] = {0};
+    sprintf(path, "/proc/self/fd/%d", file);
+    if (offset == 4096 && readlink(path, target, 4000) > 0 && strstr(target, "/bad-block.")) return errno = EIO, -1;
+    return syscall(SYS_pread64, file, bytes, length, offset);
 }
 int fdatasync(int file) {
     char target[4096] = {0};
@@ -585,9 +594,80 @@ async fn nodes_sign_after_a_start_with_unreadable_rings() {
     assert_eq!(count_matching_logs(&workspace, &["only_in_the_ring"]), 1);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn start_logs_the_readable_events_of_a_ring_in_the_data_directory() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_slow_cluster(&workspace, "").await;
+    cluster.kill_all_nodes();
+    let (mut ring, _) = keymend_store::audit::Ring::create(workspace.get_directory()).unwrap();
+    let event = br#"{"time_ms":1,"event":"only_in_the_ring"}"#;
+    let write = ring.prepare_write([(1, &event[..])].into_iter(), 0).unwrap();
+    let paths =
+        [1, 2].map(|id| workspace.get_path(&format!("node-{id}/data/bad-block.audit-ring")));
+    fs::write(&paths[0], write.get_bytes()).unwrap();
+    fs::write(&paths[1], &write.get_bytes()[..4096]).unwrap();
+    for node_id in cluster.get_node_ids() {
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    wait_until("both logs have the event, and the intact ring is removed", || {
+        count_matching_logs(&workspace, &["only_in_the_ring"]) == 2 && !paths[1].exists()
+    });
+    assert!(paths[0].exists());
+}
+
 /// The open bugs of `docs/known-issues.md`. Each test expects its failure.
 mod known_issues {
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a power loss loses the events of a repair")]
+    async fn repair_keeps_its_events_after_a_power_loss() {
+        let workspace = Workspace::new();
+        let (cluster, _) = start_slow_cluster(&workspace, "").await;
+        let node_id = keymend_protocol::NodeId(1);
+        let empty_shares = fs::read(workspace.get_path("node-1/data/shares")).unwrap();
+        create_key(&workspace, "ed25519");
+        cluster.kill_node(node_id).await.unwrap();
+        fs::write(workspace.get_path("node-1/data/shares"), empty_shares).unwrap();
+        workspace.write_file("sync-stalls", "");
+        cluster.restart_node(node_id).await.unwrap();
+        wait_until("3 helpers have written their events", || {
+            count_matching_logs(&workspace, &["contributed"]) >= 3
+        });
+        let has_durable_event = |node_id: &u32| {
+            let paths = list_named_rings(&workspace.get_path(&format!("node-{node_id}/data")));
+            let events = paths.unwrap().into_iter().flat_map(|path| read_ring(&path).events);
+            let texts = list_files(&workspace, *node_id).into_iter().map(|file| {
+                let marker_name = format!("fsync-{:020}.jsonl", file.first_sequence);
+                let marker = fs::metadata(file.get_path().with_file_name(marker_name)).unwrap();
+                io::read_to_string(io::Read::take(file.open_reader().unwrap(), marker.len()))
+                    .unwrap()
+            });
+            events.chain(texts).any(|text| text.contains("contributed"))
+        };
+        assert!(
+            (2..=5).filter(has_durable_event).count() >= 3,
+            "known issue: a power loss loses the events of a repair"
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: an unreadable newest log file stops signing")]
+    async fn node_signs_after_a_start_with_an_unreadable_newest_file() {
+        let workspace = Workspace::new();
+        let (cluster, client) = start_slow_cluster(&workspace, "").await;
+        let arguments = create_key(&workspace, "ed25519");
+        cluster.kill_all_nodes();
+        for node_id in cluster.get_node_ids() {
+            // Each read of a directory fails, also for root.
+            let path = list_files(&workspace, node_id.0).pop().unwrap().get_path().to_owned();
+            fs::remove_file(&path).unwrap();
+            fs::create_dir(path).unwrap();
+            cluster.restart_node(node_id).await.unwrap();
+        }
+        let result = client.sign_with_id(RequestId(rand::random()), arguments).await;
+        assert!(result.is_ok(), "known issue: an unreadable newest log file stops signing");
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: an overwritten ring loses the event of a signature")]

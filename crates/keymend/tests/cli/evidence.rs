@@ -585,15 +585,28 @@ async fn query_reports_three_copies_without_their_rings_or_ends() {
     write_logs(&early_logs);
     expect_missing_rows();
     write_logs(&logs);
+    let ring_paths = paths.each_ref().map(|path| path.with_file_name(".ring"));
+    let rings = ring_paths.each_ref().map(|path| fs::read(path).unwrap());
     for path in &paths[..3] {
         workspace.run_command(query);
         fs::remove_file(path.with_file_name(".ring")).unwrap();
     }
     expect_missing_rows();
 
+    // A start records that the ring is missing.
+    let run_nodes = async || {
+        crate::audit_device::start_nodes(&cluster).await;
+        crate::audit_device::stop_nodes(&cluster, rustix::process::Signal::TERM).await;
+    };
+    run_nodes().await;
+    let (_, message) = workspace.run_with_code(4, query);
+    let time = message.split_once("--since ").expect(&message).1.split(' ').next().unwrap();
+    workspace.run_command(&format!("{query} --since {time}"));
+
     // A stop removes the ring.
-    crate::audit_device::start_nodes(&cluster).await;
-    crate::audit_device::stop_nodes(&cluster, rustix::process::Signal::TERM).await;
+    ring_paths.iter().zip(rings).for_each(|(path, ring)| fs::write(path, ring).unwrap());
+    write_logs(&logs);
+    run_nodes().await;
     assert_eq!(run_for_rows(&workspace, 0, query).len(), 40);
     write_logs(&early_logs);
     expect_missing_rows();

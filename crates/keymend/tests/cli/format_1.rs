@@ -3,7 +3,7 @@
 use std::process::{Child, Command, Stdio};
 use std::{fs, io};
 
-use keymend_store::audit::{AuditFile, list_log_files};
+use keymend_store::audit::{AuditFile, list_log_files, list_named_rings, read_ring};
 use serde_json::Value;
 
 use crate::support::{APPROVAL, Workspace, select_loopback_prefix, wait_until};
@@ -296,4 +296,22 @@ fn plans_of_format_3_can_be_finished() {
     workspace.run_command("backup restore run --plan restore.plan 1 2 5");
     workspace.run_command(&format!("backup restore enable --plan restore.plan {APPROVAL}"));
     assert_eq!(workspace.run_json("backup restore run --plan restore.plan")["signed_count"], 1);
+}
+
+/// T4
+#[test]
+fn event_of_a_finalization_is_durable_while_the_audit_volume_hangs() {
+    let workspace = copy_fixture("format-5-a082da2f");
+    drop(start_nodes(&workspace));
+    // Opening a FIFO without a writer blocks, as on a volume that hangs.
+    crate::reseal::run_shell(&workspace, "cd node-1/data/audit; rm -f .quota; mkfifo .quota");
+    let _nodes = NODE_IDS.map(|node_id| start_node(&workspace, node_id));
+    wait_until("the finalization succeeds", || {
+        let arguments = format!("cluster finalize-upgrade {APPROVAL}");
+        workspace.build_command(&arguments).output().unwrap().status.success()
+    });
+    wait_until("node 1 stores it", || read_directory_format(&workspace, 1) > 5);
+    let paths = list_named_rings(&workspace.get_path("node-1/data")).unwrap();
+    let events = Vec::from_iter(paths.iter().flat_map(|path| read_ring(path).events));
+    assert!(events.iter().any(|event| event.contains("change_accepted")), "{events:?}");
 }

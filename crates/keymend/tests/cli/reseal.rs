@@ -150,6 +150,59 @@ async fn one_key_opens_all_content_after_a_kill_or_an_error_at_any_step() {
     }
 }
 
+/// Fails each write of the old share file.
+const OLD_FILE_FAULT_LIBRARY: &str = r#"
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t write(int file, const void *bytes, size_t length) {
+  char path[32], target[4096] = "";
+  sprintf(path, "/proc/self/fd/%d", file);
+  if (readlink(path, target, 4095) > 0 && strstr(target, "replaced-shares")) return errno = EIO, -1;
+  return syscall(SYS_write, file, bytes, length);
+}
+"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_file_that_cannot_be_overwritten_fails_only_the_reseal() {
+    let workspace = Workspace::new();
+    drop(prepare_cluster(&workspace).await);
+    let library = workspace.compile_library(OLD_FILE_FAULT_LIBRARY);
+    let expected = read_content(&workspace, "old.toml").unwrap();
+    run_shell(&workspace, "chmod 400 node-1/data/identity");
+    // `node init` opens the directory as a start does.
+    for (arguments, code) in [(RESEAL, 2), (RESEAL, 2), ("node init --config node-1/node.toml", 0)]
+    {
+        let output = workspace.build_command(arguments).env("LD_PRELOAD", library).output();
+        crate::support::check_output(output.unwrap(), code, arguments);
+    }
+    let script =
+        "cd node-1/data/resealed-*; stat -c %a replaced-identity; tr -d '\\0' < replaced-identity";
+    assert_eq!(run_shell(&workspace, script).trim(), "600");
+    assert_eq!(read_content(&workspace, "node.toml"), Some(expected));
+    run_shell(&workspace, "! ls node-1/data | grep resealed-");
+}
+
+/// C4: 0.2.0-alpha.4 moves them out of the staging directory.
+#[tokio::test(flavor = "multi_thread")]
+async fn old_files_in_the_data_directory_are_overwritten() {
+    let workspace = Workspace::new();
+    drop(prepare_cluster(&workspace).await);
+    run_shell(&workspace, "cp -a node-1/data original");
+    workspace.run_command(RESEAL);
+    let script = "echo > node-1/data/replaced-notes; ls node-1/data";
+    let expected_names = run_shell(&workspace, script);
+    let script =
+        "for name in identity shares; do cp original/$name node-1/data/replaced-$name; done";
+    run_shell(&workspace, script);
+    let file = std::fs::File::open(workspace.get_path("node-1/data/replaced-shares")).unwrap();
+    assert!(workspace.run_command(RESEAL).contains("already"));
+    assert_eq!(run_shell(&workspace, "ls node-1/data"), expected_names);
+    assert!(std::io::read_to_string(file).unwrap().bytes().all(|byte| byte == 0));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn refuses_whatever_a_copy_would_lose() {
     let workspace = Workspace::new();

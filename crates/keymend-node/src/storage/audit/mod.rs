@@ -726,13 +726,10 @@ impl AuditThread {
         if !self.spilled_paths.is_empty() {
             let (mut events, mut paths) = (Vec::new(), Vec::new());
             for path in &self.spilled_paths {
-                match read_spilled_events(path) {
-                    Ok(file_events) => {
-                        events.extend(file_events);
-                        paths.push(path.clone());
-                    }
+                match read_spilled_events(path, &mut events) {
+                    Ok(()) => paths.push(path.clone()),
                     Err(error) => {
-                        tracing::error!(%error, ?path, "cannot read spilled audit events")
+                        tracing::error!(%error, ?path, "cannot read all spilled audit events; each start tries again")
                     }
                 }
             }

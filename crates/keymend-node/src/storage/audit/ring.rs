@@ -193,7 +193,12 @@ impl RingOwner {
     /// Appends the events of an earlier process's ring once, and returns whether it had new ones.
     pub fn replay_events(&mut self, log: &mut AuditLog) -> Result<bool, StoreError> {
         let Stage::Unread = self.stage else { return Ok(false) };
-        let RingReplay { event_count, unreadable_ring } = log.replay_ring()?;
+        let RingReplay { event_count, unreadable_ring, is_ring_missing } = log.replay_ring()?;
+        if is_ring_missing {
+            tracing::warn!(
+                "the audit directory lacks the ring of an earlier process, so the log can lack its last events"
+            );
+        }
         if let Some((path, error)) = unreadable_ring {
             tracing::error!(%error, ?path, "set aside an unreadable audit ring; each start reads it again");
         }

@@ -14,7 +14,7 @@ use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use keymend_protocol::encoding::hash_parts;
 use keymend_protocol::{AUDIT_WAIT_TIMEOUT, ClusterId, NodeId};
-use keymend_store::audit::{RING_EXTENSION, RingContent, read_ring};
+use keymend_store::audit::{RING_EXTENSION, read_ring};
 
 use super::Line;
 
@@ -85,18 +85,21 @@ impl SpillLocation {
     }
 }
 
-/// Returns the events in the spill file or the ring at `path`, without one that a crash has torn.
-pub(super) fn read_spilled_events(path: &Path) -> io::Result<Vec<String>> {
+/// Adds the readable events of the spill file or the ring at `path` to `events`, without one that a
+/// crash has torn. After an error, the file can have further events.
+pub(super) fn read_spilled_events(path: &Path, events: &mut Vec<String>) -> io::Result<()> {
     if path.extension().is_some_and(|extension| extension == RING_EXTENSION) {
-        let RingContent { events, error, .. } = read_ring(path);
-        return error.map_or(Ok(events), |error| Err(io::Error::other(error)));
+        let content = read_ring(path);
+        events.extend(content.events);
+        return content.error.map_or(Ok(()), |error| Err(io::Error::other(error)));
     }
     let is_event = |line: &&[u8]| {
         serde_json::from_slice::<serde_json::Map<_, _>>(line).is_ok() && line.trim_ascii() == *line
     };
     let content = fs::read(path)?;
     let lines = content.split(|byte| *byte == b'\n').filter(is_event);
-    Ok(lines.map(|line| String::from_utf8_lossy(line).into_owned()).collect())
+    events.extend(lines.map(|line| String::from_utf8_lossy(line).into_owned()));
+    Ok(())
 }
 
 /// How many batches since the start have reached each stage in the log.
@@ -115,8 +118,8 @@ pub(super) struct SpillQueue {
     removed_count: u64,
     counts: Arc<BatchCounts>,
     files: VecDeque<SpillFile>,
-    /// The error of the last attempt to spill.
-    error_kind: Option<ErrorKind>,
+    /// Whether the last attempt to spill has failed.
+    has_failed: bool,
 }
 
 struct SpillFile {
@@ -130,7 +133,7 @@ struct SpillFile {
 impl SpillQueue {
     pub fn new(location: SpillLocation, counts: Arc<BatchCounts>) -> Self {
         let (batches, files) = Default::default();
-        Self { location, batches, removed_count: 0, counts, files, error_kind: None }
+        Self { location, batches, removed_count: 0, counts, files, has_failed: false }
     }
 
     pub fn push_batch(&mut self, due_at: Instant, batch: Arc<Vec<Line>>) {
@@ -162,17 +165,17 @@ impl SpillQueue {
         });
         if !self.batches.is_empty() && (is_forced || is_overdue) {
             let result = self.spill_batches();
-            if let (Err(error), None) = (&result, self.error_kind) {
+            if let (Err(error), false) = (&result, self.has_failed) {
                 let directory = &self.location.directory;
                 tracing::error!(%error, ?directory, "cannot copy audit events; a kill loses them");
             }
-            self.error_kind = result.err().map(|error| error.kind());
+            self.has_failed = result.is_err();
         }
     }
 
-    /// Returns whether the directory had no space for batches that are still unsynced.
+    /// Returns whether the directory could not take batches that are still unsynced.
     pub fn is_full(&self) -> bool {
-        self.error_kind == Some(ErrorKind::StorageFull) && !self.batches.is_empty()
+        self.has_failed && !self.batches.is_empty()
     }
 
     fn spill_batches(&mut self) -> io::Result<()> {
@@ -230,10 +233,10 @@ mod tests {
     }
 
     fn list_spilled_times(location: &SpillLocation) -> Vec<u64> {
-        let paths = location.list_files().unwrap();
-        let lines = paths.iter().flat_map(|path| read_spilled_events(path).unwrap());
+        let (paths, mut lines) = (location.list_files().unwrap(), Vec::new());
+        paths.iter().for_each(|path| read_spilled_events(path, &mut lines).unwrap());
         let parse_line = |line: String| serde_json::from_str::<serde_json::Value>(&line).unwrap();
-        lines.map(|line| parse_line(line)["time_ms"].as_u64().unwrap()).collect()
+        lines.into_iter().map(|line| parse_line(line)["time_ms"].as_u64().unwrap()).collect()
     }
 
     fn store_counts(queue: &SpillQueue, [written_count, synced_count]: [u64; 2]) {
@@ -318,7 +321,7 @@ mod tests {
         let mut queue = SpillQueue::new(location.clone(), Arc::default());
         queue.push_batch(now, create_batch(1, 1));
         queue.update_files(now + TIMEOUT, false);
-        assert!(queue.error_kind.is_some() && list_spilled_times(&location).is_empty());
+        assert!(queue.is_full() && list_spilled_times(&location).is_empty());
         fs::create_dir(&location.directory).unwrap();
         queue.update_files(now + TIMEOUT, false);
         queue.files[0].file.write_all(br#"{"time_ms":2,"alarm":{}"#).unwrap();

@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 use std::error::Error;
+use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,6 +21,8 @@ use super::{DURABLE_EVENTS_FORMAT, TimedEvent, encode_event};
 
 /// The ID of the write with which a start stores the changes of the cluster file.
 const START_WRITE_ID: WriteId = WriteId(0);
+/// A ring takes 2,048 commits, so these take one for each event that the backlog admits.
+const MAX_RING_COUNT: usize = 32;
 
 /// Returns the ring's number for the events of `write_id`. The number 0 stands for none.
 fn get_ring_number(write_id: WriteId) -> u64 {
@@ -73,12 +77,14 @@ impl WriteAheadQueue {
     }
 }
 
-/// The storage thread's side. The file exists only while the log may lack one of its events.
+/// The storage thread's side. A file exists only while the log may lack one of its events.
 pub(crate) struct WriteAheadRing {
     directory: PathBuf,
     /// The rings of earlier processes.
     pub(super) earlier_paths: Vec<PathBuf>,
     ring: Option<(Ring, RingFile)>,
+    /// The full rings of this process, oldest first, each with a number that none of its events exceeds.
+    full_rings: VecDeque<(u64, PathBuf)>,
     written_number: u64,
     /// The log has synced the events up to this number.
     logged_number: Arc<AtomicU64>,
@@ -87,13 +93,16 @@ pub(crate) struct WriteAheadRing {
 
 impl WriteAheadRing {
     pub fn new(data_directory: &Path) -> Self {
+        let mut earlier_paths = list_named_rings(data_directory).unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot list the audit events in the data directory");
+            Vec::new()
+        });
+        earlier_paths.sort_by_cached_key(|path| path.metadata().and_then(|it| it.modified()).ok());
         Self {
             directory: data_directory.to_owned(),
-            earlier_paths: list_named_rings(data_directory).unwrap_or_else(|error| {
-                tracing::error!(%error, "cannot list the audit events in the data directory");
-                Vec::new()
-            }),
+            earlier_paths,
             ring: None,
+            full_rings: VecDeque::new(),
             written_number: 0,
             logged_number: Arc::default(),
             has_failed: false,
@@ -130,27 +139,43 @@ impl WriteAheadRing {
         if let Some((_, file)) = self.ring.take_if(|(_, file)| file.has_changed()) {
             file.remove()?;
         }
-        let (ring, _) = match &mut self.ring {
-            Some(ring) => ring,
-            None if count_free_bytes(&self.directory)? < 2 * MAX_RING_BYTES as u64 => {
-                return Err("the shares need the remaining space of the volume".into());
-            }
-            None => self.ring.insert(Ring::create_named(&self.directory)?),
-        };
         while !events.is_empty() {
+            let (ring, _) = match &mut self.ring {
+                Some(ring) => ring,
+                None if count_free_bytes(&self.directory)? < 2 * MAX_RING_BYTES as u64 => {
+                    return Err("the shares need the remaining space of the volume".into());
+                }
+                None => self.ring.insert(Ring::create_named(&self.directory)?),
+            };
             let numbered_events = events.iter().map(|event| (self.written_number, &**event));
-            let write = ring.prepare_write(numbered_events, self.logged_number.load(Relaxed))?;
-            write.file.write_all_at(write.get_bytes(), write.offset)?;
-            events = &events[write.event_count..];
+            match ring.prepare_write(numbered_events, self.logged_number.load(Relaxed)) {
+                Err(error)
+                    if error.kind() == ErrorKind::FileTooLarge
+                        && self.full_rings.len() + 1 < MAX_RING_COUNT =>
+                {
+                    let path = self.ring.take().map(|(_, file)| file.into_path());
+                    self.full_rings.extend(path.map(|path| (self.written_number, path)));
+                }
+                result => {
+                    let write = result?;
+                    write.file.write_all_at(write.get_bytes(), write.offset)?;
+                    events = &events[write.event_count..];
+                }
+            }
         }
         Ok(())
     }
 
-    /// Removes the file if the log has synced all its events.
+    /// Removes each file of which the log has synced all events.
     pub fn remove_logged_file(&mut self) {
-        let is_logged = self.logged_number.load(Relaxed) >= self.written_number;
-        if let Some((_, file)) = self.ring.take_if(|_| is_logged) {
-            // A file that stays only repeats its events at the next start.
+        let logged_number = self.logged_number.load(Relaxed);
+        // A file that stays only repeats its events at the next start.
+        while let Some((_, path)) =
+            self.full_rings.pop_front_if(|(number, _)| *number <= logged_number)
+        {
+            drop(fs::remove_file(path));
+        }
+        if let Some((_, file)) = self.ring.take_if(|_| self.written_number <= logged_number) {
             drop(file.remove());
         }
     }
@@ -184,5 +209,23 @@ mod tests {
         assert_eq!(count_events(&mut ring), 2000);
         queue.release_events(4, 3);
         assert_eq!(count_events(&mut ring), 0);
+    }
+
+    #[test]
+    fn full_ring_gets_a_successor_and_stays_until_its_events_are_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut ring = WriteAheadRing::new(directory.path());
+        let mut queue = WriteAheadQueue::new(&ring);
+        // Each event takes a segment, of which a ring has 32.
+        let event = Arc::<[u8]>::from(vec![b'x'; 200_000]);
+        (1..=70).for_each(|index| ring.write_events(WriteId(index), &[Arc::clone(&event)]));
+        for (index, expected_count) in [(31, 70), (40, 38), (70, 0)] {
+            queue.finish_write(WriteId(index));
+            queue.release_events(index, index);
+            ring.remove_logged_file();
+            let paths = list_named_rings(directory.path()).unwrap();
+            let event_count = paths.iter().map(|path| read_ring(path).events.len()).sum::<usize>();
+            assert_eq!(event_count, expected_count, "write {index}");
+        }
     }
 }
