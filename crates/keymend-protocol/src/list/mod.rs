@@ -172,7 +172,7 @@ enum Phase {
     /// The scans so far do not make a page.
     Scanning,
     /// They do, and the remaining nodes have [`GRACE_PERIOD`] to answer.
-    GracePeriod,
+    GracePeriod(TimerId),
     /// No further scan is accepted, and jobs verify the certificates up to `frontier`.
     Verifying { frontier: Frontier, job_count: usize },
 }
@@ -261,6 +261,11 @@ impl Listing {
             let former =
                 list_reachable_members(context, &self.filter.find_former_cells(&context.cluster));
             self.includes_former_cells = true;
+            // The scans so far no longer make a page.
+            if let Phase::GracePeriod(timer) = self.phase {
+                context.cancel_timer(timer);
+                self.phase = Phase::Scanning;
+            }
             self.request_scans(context, listing_id, &former - &asked);
         }
     }
@@ -462,8 +467,8 @@ impl Listings {
         } else if listing.phase == Phase::Scanning
             && listing.find_frontier(context, false).is_some()
         {
-            listing.phase = Phase::GracePeriod;
-            context.start_timer(GRACE_PERIOD, Timer::Listing(listing_id));
+            let timer = context.start_timer(GRACE_PERIOD, Timer::Listing(listing_id));
+            listing.phase = Phase::GracePeriod(timer);
         }
         if !is_valid {
             context.report_misbehavior(sender, "a scan has an invalid key or frontier");
@@ -591,7 +596,7 @@ impl Listings {
         waits.add_waiters(WaitReason::Scans, self.admission.waiting.count_requests(), []);
         for listing in self.open.values() {
             let reason = match listing.phase {
-                Phase::Scanning | Phase::GracePeriod => WaitReason::Scans,
+                Phase::Scanning | Phase::GracePeriod(_) => WaitReason::Scans,
                 Phase::Verifying { .. } => WaitReason::Computation,
             };
             waits.add_waiters(reason, 1, listing.awaited.iter().copied());

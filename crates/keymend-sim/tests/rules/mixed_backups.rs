@@ -9,11 +9,12 @@ use keymend_protocol::api::{KeyState, Operation, Response};
 use keymend_protocol::cluster::Record;
 use keymend_protocol::key::CertifiedRecord;
 use keymend_protocol::key::Stage::{self, Committed, Prepared, Settled};
+use keymend_protocol::list::ListMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::settle::{SettleMessage, Step};
 use keymend_protocol::{KeyId, NodeId};
-use keymend_sim::{Cluster, ClusterOptions, Disk};
+use keymend_sim::{Cluster, ClusterOptions, Disk, Verdict};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -790,6 +791,33 @@ fn restored_majorities_omit_no_key_of_a_retired_layout() {
     }
     cluster.clear_frame_hook();
     cluster.run_for(10 * SECOND);
+    assert_eq!(list_key_ids(&mut cluster), Some(vec![key_id]));
+}
+
+/// S7: the page is complete, and in its grace period, when the third outdated node answers.
+#[test]
+fn listing_waits_for_distant_former_holders_after_a_late_outdated_scan() {
+    let (mut cluster, key_id) = restore_key_to_retired_layout();
+    cluster.run_for(20 * SECOND);
+    cluster.set_frame_hook(|sender, _, frame| {
+        let Message::List(
+            ListMessage::ScanResponse { listing_id, scan, may_be_restored }
+            | ListMessage::OutdatedScanResponse { listing_id, scan, may_be_restored },
+        ) = &mut frame.message
+        else {
+            return Verdict::Deliver;
+        };
+        let (listing_id, scan, may_be_restored) = (*listing_id, scan.take(), *may_be_restored);
+        frame.message = Message::List(match sender.0 {
+            4..=6 => ListMessage::OutdatedScanResponse { listing_id, scan, may_be_restored },
+            _ => ListMessage::ScanResponse { listing_id, scan, may_be_restored },
+        });
+        match sender.0 {
+            ..=4 => Verdict::Deliver,
+            5..=6 => Verdict::Delay(SECOND / 50),
+            _ => Verdict::Delay(SECOND / 10),
+        }
+    });
     assert_eq!(list_key_ids(&mut cluster), Some(vec![key_id]));
 }
 
