@@ -18,7 +18,7 @@ pub(crate) enum Conclusion {
 impl Context {
     /// Returns the tag of the cluster state, unless it may lack a change that refutes `conclusion`:
     /// one that the node has yet to merge (T3), one that a rotation has omitted (T6), or a withheld
-    /// cancellation for a key that it holds (T7).
+    /// cancellation for a key that it holds and has not erased (T7).
     pub(crate) fn get_conclusive_tag(&self, conclusion: Conclusion) -> Option<u64> {
         let has_omission = match conclusion {
             Conclusion::NoOtherVersion => {
@@ -27,7 +27,9 @@ impl Context {
             Conclusion::NoCancellation => {
                 let mut key_ids = self.cluster.list_keys_lacking_cancellation();
                 self.cluster.has_omitted_cancellation()
-                    || key_ids.any(|key_id| self.is_placed_here(key_id))
+                    || key_ids.any(|key_id| {
+                        self.is_placed_here(key_id) && self.find_sole_certificate(key_id).is_none()
+                    })
             }
         };
         (self.state == NodeState::Serving && !has_omission).then(|| self.gossip.get_tag())

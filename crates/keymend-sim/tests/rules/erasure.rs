@@ -39,6 +39,54 @@ fn wait_for_erasure(cluster: &mut Cluster, key_id: KeyId) {
     });
 }
 
+/// Makes the running nodes note that the destruction of `key_id` has a cancellation that they lack.
+fn record_withheld_cancellation(cluster: &mut Cluster, key_id: KeyId) {
+    let cancellation = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Disabled);
+    let (history, unix_ms) = ([cluster.approve_records(vec![cancellation])], cluster.get_unix_ms());
+    for node_id in cluster.list_running_nodes() {
+        cluster.with_node(node_id, |node| {
+            let state = node.get_cluster_state();
+            let destructions = state.find_cancelled_destructions(&history, unix_ms);
+            assert_eq!(destructions.len(), 1);
+            node.record_cancelled_destructions(destructions);
+        });
+    }
+}
+
+#[test]
+fn withheld_cancellation_of_an_erased_key_delays_no_other_erasure() {
+    let (mut cluster, _, key_id, _) = start_with_key(5);
+    let other_id = cluster.create_key(Scheme::Ed25519).record.key_id;
+    destroy_key(&mut cluster, key_id);
+    wait_for_erasure(&mut cluster, key_id);
+    record_withheld_cancellation(&mut cluster, key_id);
+    cluster.run_for(10 * SECOND);
+    destroy_key(&mut cluster, other_id);
+    wait_for_erasure(&mut cluster, other_id);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a move drops a withheld cancellation")]
+fn withheld_cancellation_prevents_the_erasure_after_a_move_to_new_nodes() {
+    let (mut cluster, key, key_id, former_holders) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    cluster.crash_node(former_holders[0]);
+    cluster.run_for(10 * SECOND);
+    destroy_key(&mut cluster, key_id);
+    cluster.run_for(SECOND);
+    record_withheld_cancellation(&mut cluster, key_id);
+    cluster.restart_node(former_holders[0]);
+    let added = [(); 5].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &former_holders);
+    cluster.wait_until("the old layout has no keys", can_retire);
+    let has_shares =
+        |cluster: &Cluster| added.iter().all(|id| !list_shares(cluster, *id, key_id).is_empty());
+    assert!(has_shares(&cluster));
+    cluster.retire_old_layouts();
+    cluster.run_for(60 * SECOND);
+    assert!(has_shares(&cluster), "known issue: a move drops a withheld cancellation");
+}
+
 #[test]
 fn partly_erased_key_permits_the_retirement_of_two_dead_holders() {
     let (mut cluster, [first, .., second]) = start_with_two_remaining_shares();
