@@ -90,6 +90,9 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checks that could not fail](power-loss.md)
 - [Secrets in the memory of the process](process-memory.md)
 - [The independent check of the promises](promise-check.md)
+- [What the simulator finds of the recovery bugs](recovery-invariants.md)
+- [Checks that had been weakened](restored-checks.md)
+- [Stated limits that a design might close](stated-limits.md)
 - [Less work for three ECDSA holders](three-holder-cost.md)
 - [The promises that safety fixes had weakened](weakened-promises.md)
 - [The Python SDK as a binding](python-binding.md)
@@ -140,6 +143,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checking the vector arithmetic](vector-arithmetic-checks.md)
 - [AES in the base-16 VOLE](vole-aes.md)
 - [Pools of VOLEs, and the base-16 VOLE](vole-pool.md)
+- [Seeded tests of the gateway and the co-signer](withdrawal-models.md)
 - [When the event loop paces its writes, and how long background threads delay it](write-pacing.md)
 - [Zone faults on real processes](zone-faults.md)
 - [Late requests while a zone returns](zone-loss.md)

@@ -38,3 +38,30 @@ The first run of a082da2f had 46 s of steal time. No request failed. Five of the
 | Slowest rebuild of the zone, s | 5.4; 6.5; 5.9 | 6.2; 2.9; 6.5 |
 
 Not timed: moves, slow audit volumes, a million shares, and the ledger's generation counter.
+
+## After the fixes of the other rows
+
+`brief.toml` ran alternately against a97b36d5, with default release builds. That commit has the ring for the events of keys, the fair queue of dealings and the renewal at a refresh. No request failed or was late.
+
+| Measure | a082da2f | a97b36d5 |
+|---|---|---|
+| CPU per signature, µs | 2,579; 2,746; 2,415 | 2,546; 2,633; 2,626 |
+| Median, ms | 3.02; 3.29; 3.02 | 2.99; 2.96; 2.88 |
+| Slowest request, ms | 30; 41; 26 | 48; 32; 35 |
+| Rebuild, s | 0.25; 0.32; 0.28 | 0.32; 0.31; 0.30 |
+| The replacement is ready, s | 5.8; 5.9; 5.7 | 1.2; 1.2; 1.2 |
+| Creating 60,000 keys, s | 24.7; 26.1; 23.4 | 32.6; 33.4; 29.0 |
+| CPU per created key, µs | 10,174; 10,503; 9,717 | 12,863; 13,339; 11,957 |
+
+The 32% for creations are within the 15 to 35% of the earlier fixes. The 7% lower CPU time per signature of c59fdaa8 does not show in these runs; the two commits were not compared directly.
+
+## A million shares
+
+`benchmarks/replace_beside_faults.py` ran three times at 8b8c370a on the same kind of machine, with a limit of 2,000 MB for each node. No node exited.
+
+| Measure | Runs | Target |
+|---|---|---|
+| Approval beside a lost key, s | 1.9, 2.2; 1.9, 2.0; 2.0, 2.1 | 10 |
+| Rebuild without an outage, s | 5.5; 5.3; 5.3 | |
+| Rebuild of the last 600,000 shares after a zone's outage of 120 s, s | 10.8; **72.2**; **77.8** | 30 |
+| Highest resident memory, MB | 1,406; 1,314; 1,311 | 2,000 |
