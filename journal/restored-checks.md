@@ -51,5 +51,5 @@ They found no bug. With an SDK that verifies no signature, the second seed of it
 The demo, the layout change under load and `one_client_cannot_use_the_audit_space_of_another` passed 3 of 3 runs on 4 busy cores, and 2 of 2 with 6 clusters on one core.
 With 15 clusters on one core, the audit test passed 5 of 5. The other two failed 10 of 10, always while they created their keys: the batch gave up with a timeout.
 Dealings run at a low priority (R9), and a batch ends after 4 timeouts without a key. No timeout was raised, so such a machine still fails them.
-Of 10 release builds of the demo on one core, 2 of 5 failed there, and 0 of 5 of 0.2.0-alpha.4, which lacks that bound. One of the latter failed later, with `overloaded`.
+Of 10 release builds of the demo on one core, 2 of 5 failed there, and 0 of 5 of 0.2.0-alpha.4, which lacks that bound. One of the latter failed later, with `overloaded`. The cause was [the size of the first batch](bugs/first-batch-overloaded-slow-nodes.md).
 The restore of 1,000 keys, the node's audit test and the availability check were not examined.

@@ -1,15 +1,16 @@
 //! Bulk key creation.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use keymend_crypto::Scheme;
 use keymend_types::Namespace;
 use keymend_types::api::{ErrorCode, WaitReason};
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::creation::MAX_ANSWER_AGE;
 use crate::task::unwrap_output;
@@ -17,6 +18,8 @@ use crate::{Client, Error, Key};
 
 /// The keys in one call of `create_keys_with_ids`, which splits them among their holders.
 const BATCH_SIZE: usize = 512;
+/// The size of the first batch, and the lowest size limit.
+const MIN_BATCH_SIZE: usize = 32;
 /// The consecutive batches that go to one cell.
 const BATCHES_PER_CELL: usize = 16;
 const CONCURRENCY_PER_NODE: usize = 256;
@@ -72,6 +75,13 @@ impl Window {
         };
         self.size = (self.size + factor - 1.0).clamp(1.0, self.max_batch_count as f64);
     }
+}
+
+/// Returns the keys that take half of `timeout`, if `key_count` keys have taken `duration`.
+///
+/// The dealings of a batch share the holders' CPU time. If it exceeds the timeout, none may finish.
+fn compute_size_limit(key_count: usize, duration: Duration, timeout: Duration) -> usize {
+    ((key_count as f64 * (timeout / 2).div_duration_f64(duration)) as usize).max(MIN_BATCH_SIZE)
 }
 
 /// Decides how long a request ID is retried.
@@ -147,28 +157,38 @@ impl Client {
         let mut cells: Vec<_> = cells.map(|cell| (cell.cell_id, cell.get_weight())).collect();
         // Concurrent clients work on different cells.
         cells.shuffle(&mut self.get_rng());
-        let mut batches = Vec::new();
+        let mut batches = VecDeque::new();
         for (scheme, count) in counts {
             let parts = plan_batches(*count, batch_size, &cells);
             batches.extend(parts.into_iter().map(|(count, cell_id)| (*scheme, count, cell_id)));
         }
-        let (mut batches, mut tasks, mut first_error) = (batches.into_iter(), JoinSet::new(), None);
+        let (mut tasks, mut first_error, mut size_limit) = (JoinSet::new(), None, MIN_BATCH_SIZE);
         let mut window = Window::new(concurrency.max(1).div_ceil(batch_size));
         loop {
             // After an error, the batches in flight still finish, so that their keys are reported.
             while first_error.is_none()
                 && tasks.len() < window.get_batch_count()
-                && let Some((scheme, count, cell_id)) = batches.next()
+                && let Some((scheme, count, cell_id)) = batches.pop_front()
             {
+                if count > size_limit {
+                    batches.push_front((scheme, count - size_limit, cell_id));
+                }
+                let count = count.min(size_limit);
                 let (batch, start) =
                     (create_batch(self.clone(), namespace, scheme, count, cell_id), Instant::now());
-                tasks.spawn(async move { (batch.await, start.elapsed()) });
+                tasks.spawn(async move { (batch.await, start.elapsed(), count) });
             }
             let Some(result) = tasks.join_next().await else {
                 return first_error.map_or(Ok(()), |error| Err(E::from(error)));
             };
-            let ((keys, error), duration) = unwrap_output(result).await;
-            window.record_duration(duration);
+            let ((keys, error), duration, count) = unwrap_output(result).await;
+            // The window counts whole batches. The size limit takes over below one of them.
+            if size_limit >= batch_size {
+                window.record_duration(duration);
+            }
+            if window.get_batch_count() == 1 {
+                size_limit = compute_size_limit(count, duration, self.timeout);
+            }
             keys.into_iter().try_for_each(&mut handle_key)?;
             first_error = first_error.or(error);
         }

@@ -173,6 +173,33 @@ async fn bulk_creation_fails_after_four_timeouts_without_a_key() {
     assert!(result.is_err() && seeds.len() <= 1, "{result:?} with {} request IDs", seeds.len());
 }
 
+/// The open creations share a CPU that finishes 6 per second, so those of one batch end together.
+#[tokio::test(start_paused = true)]
+async fn bulk_creation_finishes_on_holders_that_are_too_slow_for_a_whole_batch() {
+    const KEY_COUNT: usize = 400;
+    let cluster = MockCluster::start().await;
+    let batch = std::sync::Mutex::new((BTreeSet::new(), tokio::time::Instant::now()));
+    cluster.set_script(move |_, request, response| {
+        let ((seeds, finish_at), now) = (&mut *batch.lock().unwrap(), tokio::time::Instant::now());
+        if seeds.insert(request.derive_seed()) {
+            *finish_at = now.max(*finish_at) + Duration::from_secs(1) / 6;
+        }
+        match now >= *finish_at {
+            true => Reply::Answer(response),
+            false => Reply::Refuse(RequestError::new(ErrorCode::Unavailable, "")),
+        }
+    });
+    let (client, mut key_count) = (cluster.create_client(), 0);
+    let count_key = |_| {
+        key_count += 1;
+        Ok::<_, Error>(())
+    };
+    let counts = [(Scheme::Ed25519, KEY_COUNT)];
+    client.create_keys_in_bulk(get_namespace(), &counts, 2048, count_key).await.unwrap();
+    let seeds = BTreeSet::from_iter(cluster.get_log().iter().map(|entry| entry.1.derive_seed()));
+    assert_eq!([key_count, seeds.len()], [KEY_COUNT; 2]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn rejects_an_earlier_version_as_the_result_of_a_refresh() {
     let cluster = MockCluster::start().await;
