@@ -6,6 +6,6 @@
 
 **Fix.** A row above everything that a lost key's task knows queues its next round at once, in the lane of retries, which delays no repair. The row decides nothing: the round asks the holders as before.
 
-**Limit.** A former holder in another cell gets no row, and waits for its recheck. The manual now waits with `cluster status --wait`.
+**Limit.** A former holder that shares no cell of an active layout with the new holders gets no row, and waits for its recheck. `former_holders_in_another_cell_stop_reporting_a_restored_key_at_once` expects that failure. The manual now waits with `cluster status --wait`.
 
 **Test.** `former_holders_stop_reporting_a_restored_key_at_once`.

@@ -20,7 +20,7 @@ unless the manifests of the earlier imports account for it. The lost keys themse
 That tester also found that a restore from another cluster gave a key the name of an unresolved one, which the holders refused. Such a name now counts as taken.
 
 Tests: `lost_keys::disabled_unresolved_key_is_not_imported_under_another_name`, `lost_keys::archived_key_arrives_without_the_name_of_an_unresolved_key`,
-`lost_keys::imports_continue_beside_a_key_that_only_the_catalog_knows`, `lost_keys::bulk_commands_finish_beside_a_key_that_only_the_catalog_knows`.
+`lost_keys::imports_continue_beside_a_key_that_only_the_catalog_knows`, `lost_keys::bulk_commands_finish_beside_a_key_that_only_the_catalog_knows`, `backup::export_repeats_a_failed_page_of_its_listing`.
 
 **Open.** A restore from another cluster does not inherit the restrictions of an unresolved key with the same public key under another name, as a third tester showed.
 Blocking that restore would also block the one that brings the lost key itself back, so it needs the plan's targets. `lost_keys::known_issues` has the test.

@@ -14,6 +14,7 @@ import chains
 import pytest
 from chains import ETHER
 from custodian import APPROVERS, Cosigner, format_rule
+from gateway_service import KnownIssueError
 from local_cluster import TIMEOUT_S
 from processes import NAMESPACE
 from web3 import Web3
@@ -242,3 +243,31 @@ def test_requests_during_a_freeze_do_not_use_up_the_limit(custodian):
             assert raised.value.code == "frozen"
         custodian.cluster.approve_change("unfreeze", "--all")
         sign_transfer(ETHER)
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_request_that_meets_a_freeze_does_not_use_up_the_limit(custodian):
+    rule = format_rule(
+        "ether", chain=chains.ETHEREUM_CHAIN, any_recipient=True, max_amount_per_day="1"
+    )
+    with custodian.start_cosigner(rule) as cosigner:
+        key_id = cosigner.client.create_key(NAMESPACE, "ecdsa-secp256k1").key_id
+
+        def sign_transfer(value):
+            fields = chains.build_ethereum_transaction(value=value)
+            cosigner.client.sign_ethereum_transaction(key_id, fields)
+
+        # The client has now read the key, so its next request goes to the co-signer first.
+        sign_transfer(0)
+        operator_key = custodian.cluster.directory / "operator-1.key"
+        custodian.cluster.run_keymend("freeze", "key", key_id, "--operator-key", operator_key)
+        with pytest.raises(RefusedError) as raised:
+            sign_transfer(ETHER)
+        assert raised.value.code == "frozen"
+        custodian.cluster.approve_change("unfreeze", "--all")
+        try:
+            sign_transfer(ETHER)
+        except RefusedError as error:
+            if "exceed max_amount_per_day" not in str(error):
+                raise
+            raise KnownIssueError("the refused request counts against the limit") from error

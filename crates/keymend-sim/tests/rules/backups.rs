@@ -4,7 +4,9 @@ use keymend_crypto::identity::SigningKey;
 use keymend_crypto::transfer::{combine_backup, encode_identifier};
 use keymend_crypto::{Curve, Quorum, Scheme, ShareIndex};
 use keymend_protocol::api::{ErrorCode, KeyState, Operation, RequestError};
-use keymend_protocol::cluster::{Freeze, FreezeTarget, Grant, KeyStatus, Permission, Record};
+use keymend_protocol::cluster::{
+    Cell, Freeze, FreezeTarget, Grant, KeyStatus, Layout, Permission, Placement, Record,
+};
 use keymend_protocol::key::{Certificate, CertifiedRecord, Claim};
 use keymend_protocol::settle::Step;
 use keymend_protocol::transfer::{
@@ -303,9 +305,9 @@ fn restore_of_a_key_that_is_lost_during_its_move_permits_the_retirement() {
     cluster.wait_until("nothing blocks the retirement", can_retire);
 }
 
-/// R6, X3: a former holder takes no part in the restore.
-#[test]
-fn former_holders_stop_reporting_a_restored_key_at_once() {
+/// Loses a key's 5 disks in a cell of 12, and restores it into the layout of `change_layout`. Counts
+/// the former holders that report it as unrecoverable 3 s later.
+fn count_reports_after_restore(change_layout: impl FnOnce(&mut Cluster, KeyId)) -> usize {
     let (mut cluster, key, key_id, holders) = start_with_key(5);
     let mut source = prepare_restore(&mut cluster, &key);
     set_move_rate(&mut cluster, 1, 0);
@@ -321,7 +323,7 @@ fn former_holders_stop_reporting_a_restored_key_at_once() {
         holders.iter().filter(is_lost).count()
     };
     assert_eq!(count_reports(&cluster), 5);
-    cluster.change_layout(&[], &[]);
+    change_layout(&mut cluster, key_id);
     let state = cluster.get_cluster_state();
     let newest = state.get_newest_layout().unwrap();
     assert!(holders.iter().any(|holder| !newest.is_holder(key_id.get_seed(), *holder)));
@@ -331,7 +333,39 @@ fn former_holders_stop_reporting_a_restored_key_at_once() {
     let arguments = open_and_deal(&mut cluster, &source);
     import_key(&mut cluster, &arguments).unwrap();
     cluster.run_for(3 * SECOND);
-    assert_eq!(count_reports(&cluster), 0);
+    count_reports(&cluster)
+}
+
+/// R6, X3: a former holder takes no part in the restore.
+#[test]
+fn former_holders_stop_reporting_a_restored_key_at_once() {
+    assert_eq!(count_reports_after_restore(|cluster, _| cluster.change_layout(&[], &[])), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: holders in another cell report a restored key")]
+fn former_holders_in_another_cell_stop_reporting_a_restored_key_at_once() {
+    let report_count = count_reports_after_restore(|cluster, key_id| {
+        let former = Vec::from_iter((1..=12).map(NodeId));
+        let added = [(); 5].map(|()| cluster.add_node());
+        let number = cluster.get_cluster_state().get_newest_layout().unwrap().get_layout().number;
+        let build_layout = |groups: [&[NodeId]; 2]| {
+            let members =
+                groups.map(|ids| ids.iter().map(|id| cluster.create_member(*id)).collect());
+            let cells = (0..).zip(members).map(|(cell_id, members)| Cell::new(cell_id, members));
+            Layout { number: number + 1, cells: cells.collect() }
+        };
+        let moves_key = |layout: &Layout| {
+            added.contains(
+                &Placement::new(layout.clone()).unwrap().select_holders(key_id.get_seed())[0],
+            )
+        };
+        let layouts = [[&former[..], &added], [&added, &former]].map(build_layout);
+        cluster.publish_records(vec![Record::Layout(layouts.into_iter().find(moves_key).unwrap())]);
+        // The restore falls between two rounds of the former holders, which are 20 s apart.
+        cluster.run_for(45 * SECOND);
+    });
+    assert_eq!(report_count, 0, "known issue: holders in another cell report a restored key");
 }
 
 /// X3, P9, V7

@@ -3,12 +3,18 @@
 use std::fs;
 use std::path::Path;
 
+use keymend_admin::backup::export_archive;
+use keymend_admin::{Observer, Progress};
 use keymend_api::ClusterFile;
+use keymend_client::ClientOptions;
 use keymend_protocol::NodeId;
+use keymend_testbed::LocalCluster;
 use keymend_types::cluster::{KeyStatus, Record};
 use keymend_types::encoding::{encode_value, hash_parts};
+use tokio::sync::Notify;
 
 use crate::commits::SYNC;
+use crate::refresh_schedule::start_two_cells;
 use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
 
 impl Workspace {
@@ -443,4 +449,58 @@ async fn archive_that_the_previous_release_only_began_has_no_gap() {
     let output = workspace.build_command(command).output().unwrap();
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(!message.contains("index.json"), "the begun archive has a false gap");
+}
+
+/// Pauses a majority of the second cell when an export starts its listing.
+struct CellPause<'a> {
+    cluster: &'a LocalCluster,
+    has_paused: Notify,
+}
+
+impl CellPause<'_> {
+    const NODE_IDS: [NodeId; 3] = [NodeId(6), NodeId(7), NodeId(8)];
+}
+
+impl Observer for CellPause<'_> {
+    fn start_stage(&self, label: &'static str, _: Option<usize>) -> Progress {
+        if label == "exporting" {
+            Self::NODE_IDS.iter().for_each(|node_id| self.cluster.pause_node(*node_id).unwrap());
+            self.has_paused.notify_one();
+        }
+        Box::new(|_| ())
+    }
+
+    fn report_warning(&self, _: &str) {}
+
+    fn report_note(&self, _: &str) {}
+}
+
+/// The pause outlasts the first request for the page of the second cell.
+#[tokio::test(flavor = "multi_thread")]
+async fn export_repeats_a_failed_page_of_its_listing() {
+    const KEY_COUNT: usize = 40;
+    let workspace = Workspace::new();
+    let cluster = start_two_cells(&workspace).await;
+    workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
+    workspace.create_keys(&format!("--count {KEY_COUNT}"));
+    workspace.export_keys();
+    cluster.merge_cluster_file().unwrap();
+    let options = ClientOptions::default();
+    let (pause_duration, client) = (options.timeout * 3 / 2, cluster.create_client(options));
+    let observer = CellPause { cluster: &cluster, has_paused: Notify::new() };
+    let resume_nodes = async {
+        observer.has_paused.notified().await;
+        tokio::time::sleep(pause_duration).await;
+        CellPause::NODE_IDS.iter().for_each(|node_id| cluster.resume_node(*node_id).unwrap());
+    };
+    let (client_key, archive) =
+        (cluster.get_client_key().get_public_key(), workspace.get_path("archive"));
+    let mut export = std::pin::pin!(export_archive(&client, client_key, &archive, &observer));
+    tokio::select! {
+        result = &mut export => panic!("the export ended during the pause: {:?}", result.err()),
+        () = resume_nodes => {}
+    }
+    let outcome = export.await.unwrap();
+    outcome.result.unwrap();
+    assert_eq!([outcome.report.key_count, outcome.report.archived_count], [KEY_COUNT; 2]);
 }

@@ -270,3 +270,42 @@ async fn restored_node_completes_no_outdated_majority() {
         assert_eq!(const_hex::encode(incarnation.public_key.0), expected_key);
     }
 }
+
+/// Nodes 1 to 3 miss their own drain and removal, and later run without all others.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a forced drain returns a removed node to the layout")]
+async fn forced_drain_through_three_outdated_nodes_returns_no_removed_node() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(11).await;
+    workspace.run_command(SYNC);
+    let outdated_file = workspace.read_file("cluster.json");
+    for node_id in 1..=3 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    workspace.run_command(&format!("layout drain 1,2,3 {APPROVAL}"));
+    wait_until("the drained nodes are removed", || {
+        let retirement = format!("layout retire {APPROVAL} --accept-key-loss 1,2,3");
+        workspace.build_command(&retirement).output().unwrap();
+        workspace.load_state().get_nodes()[&NodeId(1)].removed
+    });
+    let mut state = workspace.load_state();
+    for node_id in 4..=11 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+    }
+    workspace.write_file("cluster.json", outdated_file);
+    for node_id in 1..=3 {
+        crate::fencing::restart_node(&workspace, &cluster, node_id).await;
+    }
+    workspace.run_command(&format!("node confirm {APPROVAL}"));
+    wait_until("the confirmed nodes accept the drain", || {
+        let drain = format!("layout drain 6,7,8,9,10,11 --force {APPROVAL}");
+        workspace.build_command(&drain).output().unwrap().status.code() == Some(4)
+    });
+    assert_eq!(state.merge_changes(&workspace.load_state().list_portable_changes()).refused, []);
+    let mut members =
+        state.get_active_layouts().flat_map(|layout| &layout.get_layout().cells[0].members);
+    assert!(
+        members.all(|member| member.node_id != NodeId(1)),
+        "known issue: a forced drain returns a removed node to the layout"
+    );
+}

@@ -9,6 +9,7 @@ use std::{fs, thread};
 use keymend_admin::get_unix_time_ms;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{Cell, Layout, Record};
+use keymend_testbed::LocalCluster;
 use serde_json::{Value, json};
 
 use crate::support::{APPROVAL, TIMEOUT, Workspace, wait_until};
@@ -147,9 +148,8 @@ async fn age_exceeds_the_maximum_during_an_outage_and_a_kill_loses_nothing() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn pass_refreshes_the_cells_after_one_that_cannot_be_listed() {
-    let workspace = Workspace::new();
+/// Returns a cluster whose only layout has the nodes 1 to 5 in its first cell, and 6 to 10 in its second.
+pub async fn start_two_cells(workspace: &Workspace) -> LocalCluster {
     let cluster = workspace.start_cluster(10).await;
     let mut members = cluster.get_cluster_state().get_newest_layout().unwrap().get_layout().cells
         [0]
@@ -164,6 +164,13 @@ async fn pass_refreshes_the_cells_after_one_that_cannot_be_listed() {
     let mut retirement = workspace.build_command(&format!("layout retire {APPROVAL}"));
     wait_until("the first layout is retired", || retirement.output().unwrap().status.success());
     workspace.run_command("cluster status --wait 5m");
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pass_refreshes_the_cells_after_one_that_cannot_be_listed() {
+    let workspace = Workspace::new();
+    let cluster = start_two_cells(&workspace).await;
     let key_ids = workspace.run_command("key create --scheme ed25519 --count 40");
     let layout = workspace.load_state().get_newest_layout().unwrap().clone();
     let seeds = key_ids.lines().map(|id| id.parse::<keymend_protocol::KeyId>().unwrap().get_seed());

@@ -199,3 +199,32 @@ async fn one_salvage_takes_its_sources_in_any_order() {
         fs::remove_file(&shares_path).unwrap();
     }
 }
+
+/// T7: no erasure certificate survives the loss of all 5 disks.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a salvage returns the shares of an erased key")]
+async fn salvage_of_five_replaced_holders_returns_no_erased_share() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_populated_cluster(&workspace).await;
+    for node_id in cluster.get_node_ids() {
+        wait_until("the creations have settled", || {
+            workspace.run_json(&format!("node status {node_id}"))["keys"]["unsettled"] == 0
+        });
+        let [source, target] = [format!("node-{node_id}/data/shares"), format!("backup-{node_id}")];
+        fs::copy(workspace.get_path(&source), workspace.get_path(&target)).unwrap();
+    }
+    workspace.destroy_keys(&key_id);
+    workspace.wait_for_erasure(&key_id);
+    workspace.lose_disks(&cluster, 1..=5).await;
+    let key_id: KeyId = key_id.parse().unwrap();
+    let mut share_count = 0;
+    for node_id in 1..=5 {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+        let config = format!("--config node-{node_id}/node.toml");
+        workspace.run_command(&format!("node salvage backup-{node_id} {config}"));
+        let entries = read_entries(&cluster, node_id).1;
+        let entry = entries.iter().find(|(key, _)| *key == key_id.0);
+        share_count += entry.map_or(0, |(_, entry)| entry.versions.len());
+    }
+    assert_eq!(share_count, 0, "known issue: a salvage returns the shares of an erased key");
+}

@@ -20,6 +20,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use crate::approval::build_enrollment;
+use crate::import::{ECDSA, compute_point};
+use crate::lost_keys::import_key;
 use crate::refresh_schedule::{AGE_METRIC, Scheduler};
 use crate::support::{APPROVAL, BINARY, TIMEOUT, Workspace, check_output, wait_until};
 
@@ -506,4 +508,30 @@ async fn previous_release_finalizes_after_a_kill_that_leaves_both_formats() {
         workspace.run_command("key refresh --keys-from key-ids");
         workspace.expect_error(1, "key list --client-key former.key", "is revoked");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs a build of the previous release; run .ci/upgrade"]
+#[should_panic(expected = "known issue: a restore before the finalization reopens an import")]
+async fn previous_release_allows_a_named_import_after_a_restore_before_the_finalization() {
+    let old = &PathBuf::from(env::var("KEYMEND_PREVIOUS_BINARY").unwrap());
+    let cluster = MixedCluster::start_previous_release(old).await;
+    cluster.restart_zones(&cluster.zones, Path::new(BINARY)).await;
+    let workspace = &cluster.workspace;
+    workspace.run_command(&(workspace.prepare_recovery_set() + " --waiting-period 1ms"));
+    import_key(workspace, 1);
+    let key_id: keymend_protocol::KeyId = workspace.create_keys("")[0].parse().unwrap();
+    workspace.export_keys();
+    let state = workspace.load_state();
+    let holders = state.get_newest_layout().unwrap().select_holders(key_id.get_seed());
+    workspace.lose_disks(&cluster.nodes, holders[..3].iter().map(|node_id| node_id.0)).await;
+    workspace.restore_archive(workspace);
+    let manifest = format!("scheme,public_key,name\n{ECDSA},{},second", compute_point(2));
+    let proposal = format!("{} {APPROVAL}", workspace.prepare_proposal(&manifest));
+    let output = workspace.build_command(&proposal).output().unwrap();
+    assert!(
+        !String::from_utf8_lossy(&output.stderr).contains("can still deliver keys"),
+        "known issue: a restore before the finalization reopens an import"
+    );
+    check_output(output, 0, &proposal);
 }

@@ -343,3 +343,22 @@ async fn cancellation_of_one_key_finishes_no_locked_destruction_of_another() {
     workspace.run_command(&format!("sign {key_id} --message 00"));
     assert_ne!(fetch_node_state(&cluster, 1).await.get_key_status(&other_id), KeyStatus::Destroyed);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a cancellation of one of two keys forks the log")]
+async fn cancellation_during_a_paused_destruction_of_two_keys_keeps_one_log() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let [(key_id, first), (_, second)] = [(); 2].map(|()| schedule_new_key(&workspace));
+    let signed = sign_records(&workspace, vec![first, second], u64::MAX);
+    let items = certify_change(&workspace, signed).await;
+    workspace.run_command(&format!("key enable {key_id} {APPROVAL}"));
+    let mut state = workspace.load_state();
+    assert_eq!(state.merge_changes(&items).refused, []);
+    assert_eq!(state.get_key_status(&key_id), KeyStatus::Enabled);
+    assert_eq!(
+        state.get_log_heads().len(),
+        1,
+        "known issue: a cancellation of one of two keys forks the log"
+    );
+}

@@ -936,4 +936,73 @@ mod known_issues {
             "known issue: entry 0 buries a revocation from a node's own file"
         );
     }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: another key's disabling withholds a lost cancellation")]
+    async fn lost_cancellation_holds_beside_a_later_disabling_of_its_other_key() {
+        let workspace = Workspace::new();
+        let (cluster, key_id) = outdate_lost_cancellation(&workspace).await;
+        workspace.build_command(&format!("{SYNC} --cluster lost.json")).output().unwrap();
+        assert_eq!(
+            fetch_key_status(&cluster, &key_id).await,
+            KeyStatus::Enabled,
+            "known issue: another key's disabling withholds a lost cancellation"
+        );
+    }
+
+    /// Restores the disks to before a destruction and its cancellation. `destroyed.json` has only the former.
+    async fn lose_cancelled_destruction(workspace: &Workspace) -> (LocalCluster, String) {
+        let (cluster, key_id, _) = start_scheduled_cluster(workspace).await;
+        cluster.kill_node(NodeId(5)).await.unwrap();
+        workspace.run_with_code(4, &format!("key destroy {key_id} {APPROVAL}"));
+        workspace.write_file("destroyed.json", workspace.read_file("cluster.json"));
+        workspace.run_with_code(4, &format!("key enable {key_id} {APPROVAL}"));
+        restore_disks(workspace, &cluster).await;
+        (cluster, key_id)
+    }
+
+    async fn restart_with_destruction(workspace: &Workspace, cluster: &LocalCluster, node_id: u32) {
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+        workspace.write_file("cluster.json", workspace.read_file("destroyed.json"));
+        cluster.copy_cluster_file(NodeId(node_id)).unwrap();
+        restart_node(workspace, cluster, node_id).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a node takes a withheld change from its file")]
+    async fn node_takes_no_withheld_destruction_from_its_file() {
+        let workspace = Workspace::new();
+        let (cluster, key_id) = lose_cancelled_destruction(&workspace).await;
+        workspace.expect_error(1, &format!("{SYNC} --cluster destroyed.json"), &key_id);
+        restart_with_destruction(&workspace, &cluster, 1).await;
+        assert_ne!(
+            fetch_key_status(&cluster, &key_id).await,
+            KeyStatus::Destroyed,
+            "known issue: a node takes a withheld change from its file"
+        );
+    }
+
+    /// The holders count another waiting period, which is at least 10 s.
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a start with an older file erases a cancelled key")]
+    async fn start_with_an_older_file_erases_no_cancelled_key() {
+        let workspace = Workspace::new();
+        let (cluster, _) = lose_cancelled_destruction(&workspace).await;
+        for node_id in 1..=5 {
+            restart_with_destruction(&workspace, &cluster, node_id).await;
+        }
+        let count_shares = || workspace.run_json("node status 5")["keys"]["held"].take();
+        crate::support::wait_until("node 5 serves", || {
+            workspace.run_json("node status 5")["state"] == "serving"
+        });
+        let deadline = Instant::now() + crate::support::TIMEOUT;
+        while Instant::now() < deadline {
+            assert_eq!(
+                count_shares(),
+                2,
+                "known issue: a start with an older file erases a cancelled key"
+            );
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
 }
