@@ -56,10 +56,25 @@ Before the B-trees and two removed lookups, one `client enroll` took 20.8 CPU se
 In that command's profile the signatures had 12%, the 3 updates 29%, the replay 20% and the copies of the history for its checks 18%. Each update still parses and rewrites 189 MB of JSON.
 Reading and hashing the file once would take 0.5 s, and that needs a file format to which a command can append.
 
+## An attempt with more threads
+
+At 8b8c370a, `layout set-rate` took 10.3 s and 11.1 CPU seconds on 4 cores. Its profile is flat: copying memory has 7.7%, the signatures' vector arithmetic about 7%, and the search for a version separator
+in the cluster file 4.5%. In a trace of 10.8 s, 5.8 s passed before the second read of that file. It was read 4 times, and written once.
+
+Two prototypes on af951790 were timed alternately, in builds without LTO, on 3 cores of a machine with a load average over 200:
+
+| Prototype | Without it, s | With it, s |
+|---|---|---|
+| Command: `contains` finds that there is no separator, an update parses the omitted changes on another thread, and 4 threads hash the file's changes | 13.7, 10.8, 10.5 | 13.4, 9.9, 9.0 |
+| Start: the same search, and a thread parses and hashes the cluster file beside the replay | 4.8, 5.4, 5.2 | 4.7, 4.4, 5.1 |
+
+Neither was kept. The gains of 0.1 to 1.5 s are as large as the noise, and leave the delay. The second also took the cluster ID from the file's first bytes, and found a malformed file only after it had opened the data directory.
+The parts were not timed separately.
+
 ## What is missed
 
 - **The start** misses 5 s by up to 1.1 s. Before the B-trees, the replay had 61% of its profile, parsing the stored state 14% and the cluster file 13%: 355 MB of JSON on one thread.
-  Parsing that file beside the replay could save about 1 s; it was not built. Reading and hashing those bytes would take under 1 s. Reaching that needs a stored snapshot of the records instead of a replay.
+  Parsing that file beside the replay saved 0.1 to 1 s in the prototype above. Reading and hashing those bytes would take under 1 s. Reaching that needs a stored snapshot of the records instead of a replay.
   A later profile of 5.1 s on an EPYC had 2.7 s of replay, 0.8 and 0.6 s for the two parses, and 0.5 s for comparing the cluster file. The replay parsed each listed change twice, and now does so once.
   That and a thread which hashed the texts beside the replay showed no gain: 4.2, 4.8 and 5.0 s against 3.8, 4.9 and 4.0 s, alternately on 4 cores of a shared machine. The thread was removed (it is in bc2ce16d).
 - **A rotation** of serving nodes still delays a query by 21 to 37 ms. The event loop copies, zeroes, encrypts and encodes its 3.5 MB for votes and peers.

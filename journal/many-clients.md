@@ -54,6 +54,23 @@ which now waits for 3 s. That was not measured again.
 
 The script with 150 concurrent batches on 4 cores passed in one run: 21,907 of 60,000 rows were signed, and under a tenth failed without `overloaded`.
 
+## An attempt to check late rows less often
+
+The script with 150 batches still fails at times. It allows 6,000 of its 60,000 rows to fail without `overloaded`. With 8b8c370a, 16,510, 8,170 and 7,326 did while the machine's load average was over 300
+(the last under `perf`), and 428 and 351 at about 250. Nearly all of the first three runs' were timeouts, with no last error or with "fewer than 3 holders of the key are reachable".
+The clients' 2 cores were saturated in every run, and the nodes used only half of theirs in those three. The clients' profile is flat, and its top has timers, polling and `check_attempts`: each late row checks its node up to 10 times per second.
+
+So two prototypes on af951790 checked less often. They ran alternately, at a load average of 200 to 300:
+
+| Checks of a late row | Rows that failed without `overloaded` | Signed rows | Clients' CPU, s |
+|---|---|---|---|
+| Unchanged | 197, 670, 329 | 15,674, 18,759, 14,264 | 37, 35, 35 |
+| At an interval of half its age, from 0.1 to 1 s | 502, 543, 1,042 | 12,800, 11,154, 15,015 | 36, 36, 34 |
+| Likewise, and never sooner for a hedge | 2,072, 2,249, 2,315 | 18,421, 15,136, 15,698 | 29, 30, 30 |
+
+Neither was kept. The second saves a sixth of the clients' CPU, but more rows time out with both. Why was not isolated, and neither ran under the load at which the script failed.
+These counts do not show that a node misses the 2 s of S6, because a saturated client also sends and reads late. That needs the times at the node.
+
 ## Growth under load
 
 `scenarios/large/growth.toml` adds 48 nodes to 48. On the same machine, 133,382 of 144,101 requests were late in one run, from 0.4 s after the new processes started. The nodes used nearly all 32 cores,

@@ -48,5 +48,18 @@ A retired layout and a fenced incarnation are refused as soon as the client know
 ## Still open
 
 A holder that pauses for over 400 ms while others answer looks dead, and `create_key` promises to start over within a second. The first creation then finishes when the holder resumes.
-Waiting longer only moves that bound, and withdrawing a dealt creation would need a new protocol step, because any holder may finish it (V3). Neither was built.
+Waiting longer only moves that bound, and withdrawing a dealt creation would need a new protocol step, because any holder may finish it (V3). That step was not built.
 The script of the layout change left 1 such key in 1 of 7 runs, beside three other clusters on its 4 cores; that cause is inferred. `creations_leave_no_surplus_key_when_a_holder_pauses` expects the failure.
+
+Two prototypes on af951790 made that test's assertion hold. In the simulator, 8 calls of `create_key` ran on 9 nodes, of which one paused; seed 0:
+
+| Prototype | Surplus keys after a pause of 1.2 s that starts before the calls; 1, 2 and 4 ms into them | The same for 8 s: before; 2 ms into them | Slowest call in a pause of 8 s |
+|---|---|---|---|
+| None | 5; 5, 6, 6 | 0; 1 | 1.7 s |
+| Probe the holders before each creation, however recent their answers are | 0; 0, 3, 3 | 0; 0 | 1.6 s |
+| Wait up to half the timeout for a silent holder, unless connecting to it has failed and no connection is open | 0; 0, 0, 0 | 0; 1 | 3.0 s |
+
+Neither was kept. The first costs each creation a round trip, and passes the test only because its pause starts before the calls. The second delays the documented start with a new ID, and a longer pause still left a key.
+
+`key create --count` did not show the bug, since it retries a request ID for 20 s. On 6 real nodes at 8b8c370a, one was stopped for 1.2, 8 and 30 s after the first of 10,000 keys was printed.
+Each time the command exited with 0, and a listing 10 s after the pause and the command had ended had exactly 10,000 new keys. That is one run each, and a pause over 20 s can still leave keys by the code.
