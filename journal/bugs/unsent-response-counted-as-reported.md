@@ -7,8 +7,8 @@ The caller found no payment in the latest block and made a new call: 5 ether pai
 
 **Fix.** The mark is set with no await before the response, and the file gets it afterwards, without a sync. An open response only holds a counter, which its drop releases.
 
-The mark had two meanings. For duplicates it must mean "certainly sent", so it has to follow the response. For three other rules it meant "may be acknowledged", so it had to precede it:
-two that distrust a lagging lookup below the count, and one that gives no second call an equal transaction's hash. Those now apply to every row from the file. So a lost mark costs a `nonce_used`, and frees no counted nonce.
+The mark had two meanings. For duplicates it must mean "certainly sent", so it has to follow the response. For four other rules it meant "may be acknowledged", so it had to precede it:
+two that distrust a lagging lookup below the count, one that gives no second call an equal transaction's hash, and [one that protects a pending payment](lost-mark-let-a-contender-replace-a-payment.md). Those now apply to every row from the file. So a lost mark costs a `nonce_used`, and frees no counted nonce.
 
 **Rejected.** Clearing the mark in `Drop` does not survive a kill. Two marks, before and after the response, would need the second sync.
 

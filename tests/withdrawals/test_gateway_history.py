@@ -18,7 +18,7 @@ from chains import ETHER
 from faulty_node import INTERNAL_ERROR, TOKEN, RestartableGateway, lose_request
 from gateway_service import HIGH_FEES, LOOKUP, SEND
 from power_loss import install_sync_hook, set_sync_delay
-from processes import start_anvil
+from processes import start_anvil, wait_until
 
 FORMAT_2_SCHEMA = """
     CREATE TABLE nonces (
@@ -34,6 +34,17 @@ def assert_next_payment_is_alone(service):
     withdrawal = service.build_withdrawal()
     service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
     assert service.chain.eth.get_transaction_count(service.sender, "pending") == 1
+
+
+def open_history(service):
+    path = service.history_directory / "gateway-history.sqlite"
+    return contextlib.closing(sqlite3.connect(path, isolation_level=None, check_same_thread=False))
+
+
+def count_unreported_rows(service):
+    query = "SELECT count(*) FROM transactions WHERE NOT is_reported"
+    with open_history(service) as connection:
+        return connection.execute(query).fetchone()[0]
 
 
 def build_unfunded_withdrawal(service):
@@ -129,6 +140,110 @@ def test_stalled_sync_fails_a_payment_within_the_timeout(service):
     assert answer["error"]["data"]["code"] == "unavailable"
     assert service.chain.eth.get_transaction_count(service.sender, "pending") == 0
     service.assert_paid_once([withdrawal], [service.withdraw_with_retries(withdrawal)])
+
+
+@pytest.mark.parametrize("service", [2], indirect=True)
+def test_timed_out_write_contests_no_nonce(service):
+    """Another call reads the row between the commits of its insertion and its deletion."""
+    service.gateway.environment |= install_sync_hook(service.history_directory)
+    service.restart_gateway()
+    service.stop_mining()
+    service.withdraw_with_retries(service.build_withdrawal())
+    service.wait_for_reports()
+    set_sync_delay(service.history_directory, 3)
+    service.expect_error(service.build_withdrawal(), -32002, "unavailable")
+    wait_until(lambda: count_unreported_rows(service))
+    service.gateway.call_method("eth_signTransaction", service.build_withdrawal())
+    set_sync_delay(service.history_directory, 0)
+    wait_until(lambda: not count_unreported_rows(service))
+    withdrawal = service.build_withdrawal()
+    service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+
+
+def test_regular_stop_stores_the_report_of_its_last_response(service):
+    service.node.handlers[SEND] = lambda _, forward_call: (
+        service.gateway.process.terminate() or forward_call()
+    )
+    # The report's write races with the exit.
+    for nonce in range(30):
+        assert "result" in service.send_transaction(service.build_withdrawal(nonce=nonce))
+        assert service.gateway.process.wait() == 0
+        assert count_unreported_rows(service) == 0
+        service.gateway.start_process()
+
+
+def test_regular_stop_answers_a_refusal_while_the_history_is_locked(service):
+    with open_history(service) as connection:
+
+        def lock_and_stop(forward_call):
+            connection.execute("BEGIN IMMEDIATE")
+            service.gateway.process.terminate()
+            return forward_call()
+
+        service.node.faults[SEND] = lock_and_stop
+        service.expect_error(build_unfunded_withdrawal(service), -32000, "node_refused")
+
+
+def test_lost_report_lets_no_contender_replace_a_pending_payment(service):
+    service.stop_mining()
+    withdrawal = service.build_withdrawal()
+    transaction_hash = service.send_transaction(withdrawal)["result"]
+    signed = service.chain.eth.get_raw_transaction(transaction_hash)
+    service.wait_for_reports()
+    with open_history(service) as connection:
+        connection.execute("UPDATE transactions SET is_reported = FALSE")
+    service.restart_gateway(keeps_history=True)
+    service.chain.provider.make_request("anvil_dropAllTransactions", [])
+    service.node.faults[SEND] = lose_request
+    data = service.expect_error(service.build_withdrawal(**HIGH_FEES), -32002, "outcome_unknown")
+    service.chain.eth.send_raw_transaction(signed)
+    service.expect_error(data["transaction"], -32000, "nonce_taken")
+    service.assert_paid_once([withdrawal], [transaction_hash])
+
+
+def test_gateway_that_shares_the_file_sees_a_late_report(service):
+    """The first gateway can write its report only after the other has read the row."""
+    gateway, withdrawal = service.gateway, service.build_withdrawal()
+    other = RestartableGateway(gateway.options, gateway.environment, gateway.stack)
+    other.start_process()
+    assert "result" in other.call_method("eth_sendTransaction", service.build_withdrawal())
+    service.wait_for_reports()
+    with open_history(service) as connection:
+
+        def lock_history(forward_call):
+            connection.execute("BEGIN IMMEDIATE")
+            return forward_call()
+
+        def unlock_history(_call, forward_call):
+            connection.rollback()
+            service.wait_for_reports()
+            return forward_call()
+
+        service.node.faults[SEND] = lock_history
+        assert "result" in service.send_transaction(withdrawal)
+        service.node.handlers[LOOKUP] = unlock_history
+        assert "result" in other.call_method("eth_sendTransaction", withdrawal)
+    service.chain.provider.make_request("evm_mine", [])
+    assert service.chain.eth.get_balance(withdrawal["to"]) == 2 * ETHER
+
+
+def test_slow_genesis_block_stops_no_payment(service):
+    is_finished = threading.Event()
+
+    def delay_genesis_block(call, forward_call):
+        if call["params"][0] == "0x0":
+            is_finished.wait(60)
+        return forward_call()
+
+    service.node.handlers["eth_getBlockByNumber"] = delay_genesis_block
+    withdrawal, url = service.build_withdrawal(), f"{service.gateway.url}/ethereum"
+    call = {"id": 1, "method": "eth_sendTransaction", "params": [withdrawal]}
+    try:
+        # The timeout of other requests to the node is 30 s.
+        answer = requests.post(url, json=call, auth=("", TOKEN), timeout=20).json()
+    finally:
+        is_finished.set()
+    service.assert_paid_once([withdrawal], [answer["result"]])
 
 
 def test_concurrent_payments_share_their_syncs(service):

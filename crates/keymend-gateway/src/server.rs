@@ -60,7 +60,10 @@ impl Gateway {
     /// Serves plain HTTP/1.1 on `listener` until `stop`, and then answers the open requests.
     pub async fn serve_connections(self, listener: TcpListener, stop: StopToken) {
         let gateway = Arc::new(Self { stop: stop.clone(), ..self });
-        serve_until_stopped(listener, gateway, Self::answer_request, stop).await;
+        serve_until_stopped(listener, gateway.clone(), Self::answer_request, stop).await;
+        if let Some(api) = &gateway.token_api {
+            api.ethereum_rpc.flush_reports().await;
+        }
     }
 
     async fn answer_request(self: Arc<Self>, request: Request) -> Response {

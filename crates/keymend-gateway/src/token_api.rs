@@ -30,7 +30,7 @@ pub struct TokenApi {
     /// The time to compare two hashes reveals nothing of the token.
     token_hash: [u8; 32],
     wallet: Wallet,
-    ethereum_rpc: EthereumRpc,
+    pub(crate) ethereum_rpc: EthereumRpc,
     body_budget: BodyBudget,
 }
 

@@ -11,10 +11,12 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use anyhow::{Result, anyhow, bail, ensure};
+use futures_util::FutureExt;
 use keymend_http::StopToken;
 use keymend_types::encoding::decode_value;
 use parking_lot::Mutex;
 use rusqlite::{Connection, TransactionBehavior, params};
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::history::{CallId, Entry, History, HistoryId, Payment};
@@ -37,6 +39,8 @@ const UPGRADE_FROM_FORMAT_2: &str = "
     DROP TABLE nonces;";
 /// How long a write may delay a response after a stop signal. It must end before the server does.
 const STOP_WRITE_TIMEOUT: Duration = Duration::from_millis(400);
+/// How long the last writes of `is_reported` may delay the exit.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The hashes of the transactions that the gateway has sent. Gateways can share a file.
 #[derive(Clone, Debug)]
@@ -44,6 +48,10 @@ pub struct HistoryFile {
     /// Only reads, so it waits for no sync.
     connection: Arc<Mutex<Connection>>,
     writer: Arc<HistoryWriter>,
+    /// Each unfinished write of [`Self::save_reports`] holds a receiver.
+    report_tracker: watch::Sender<()>,
+    /// The hashes of the refused transactions whose deletions have not ended.
+    pending_deletions: Arc<Mutex<Vec<B256>>>,
     pub(super) id: HistoryId,
 }
 
@@ -107,16 +115,24 @@ impl HistoryFile {
         transaction.commit()?;
         connection.execute_batch("PRAGMA journal_mode = WAL")?;
         let connection = Arc::new(Mutex::new(connection));
-        Ok(Self { writer: Arc::new(HistoryWriter::new(connection.clone())), connection, id })
+        Ok(Self {
+            writer: Arc::new(HistoryWriter::new(connection.clone())),
+            connection,
+            report_tracker: watch::Sender::new(()),
+            pending_deletions: Arc::default(),
+            id,
+        })
     }
 
-    /// Returns the transactions with `nonce`, the newest first.
+    /// Returns the transactions with `nonce`, the newest first, except those that are being deleted.
     pub(super) async fn read_entries(
         &self,
         account_id: AccountId,
         nonce: u64,
     ) -> Result<Vec<Entry>> {
         let connection = self.connection.clone();
+        // The copy precedes the query, since a deletion can end between the query and its filter.
+        let pending_deletions = self.pending_deletions.lock().clone();
         tokio::task::spawn_blocking(move || {
             let connection = connection.lock();
             let mut statement = connection.prepare_cached(
@@ -144,7 +160,9 @@ impl HistoryFile {
                 entry.is_from_file = true;
                 Ok(entry)
             })?;
-            rows.collect()
+            let mut entries = rows.collect::<Result<Vec<_>>>()?;
+            entries.retain(|entry| entry.is_reported || !pending_deletions.contains(&entry.hash));
+            Ok(entries)
         })
         .await?
     }
@@ -177,13 +195,23 @@ impl HistoryFile {
         reference: EntryReference,
         timeout: Duration,
     ) -> Result<()> {
-        let result = tokio::time::timeout(timeout, self.writer.queue_write(vec![reference], true));
-        result.await.map_err(|_| anyhow!("the write has not ended within the timeout"))?
+        wait_for_write(self.writer.queue_write(vec![reference], true), timeout).await
     }
 
     /// Writes `is_reported` of `references` without a sync. A failure only warns.
-    pub(super) async fn save_reports(self, references: Vec<EntryReference>) {
-        self.writer.queue_write(references, false).await.unwrap_or_else(print_write_warning);
+    pub(super) fn save_reports(&self, references: Vec<EntryReference>) {
+        let (writer, receiver) = (self.writer.clone(), self.report_tracker.subscribe());
+        // The worker runs this task next, after the poll in which the connection sends the response.
+        tokio::spawn(async move {
+            writer.queue_write(references, false).await.unwrap_or_else(print_write_warning);
+            drop(receiver);
+        });
+    }
+
+    /// Waits up to [`FLUSH_TIMEOUT`] for the writes of [`Self::save_reports`]. A failure only warns.
+    pub(super) async fn flush_reports(&self) {
+        let writes = self.report_tracker.closed().map(Ok);
+        wait_for_write(writes, FLUSH_TIMEOUT).await.unwrap_or_else(print_write_warning);
     }
 
     /// Like [`Self::save_entries`], for a refusal, whose loss frees no nonce. A failure only warns.
@@ -193,17 +221,33 @@ impl HistoryFile {
         timeout: Duration,
         stop: &StopToken,
     ) {
+        let (file, hash) = (self.clone(), reference.hash);
+        self.pending_deletions.lock().push(hash);
+        // The task outlives `timeout`.
+        let deletion = tokio::spawn(async move {
+            let result = file.writer.queue_write(vec![reference], true).await;
+            let mut hashes = file.pending_deletions.lock();
+            if let Some(index) = hashes.iter().position(|other| *other == hash) {
+                hashes.swap_remove(index);
+            }
+            result
+        });
         let expire_write = async {
             stop.cancelled().await;
             sleep(STOP_WRITE_TIMEOUT).await;
             Err(anyhow!("the gateway stops, and the write has taken over {STOP_WRITE_TIMEOUT:?}"))
         };
         let result = tokio::select! {
-            result = self.save_entries(reference, timeout) => result,
+            result = wait_for_write(async { deletion.await? }, timeout) => result,
             result = expire_write => result,
         };
         result.unwrap_or_else(print_write_warning);
     }
+}
+
+async fn wait_for_write(write: impl Future<Output = Result<()>>, timeout: Duration) -> Result<()> {
+    let result = tokio::time::timeout(timeout, write).await;
+    result.map_err(|_| anyhow!("the write has not ended within the timeout"))?
 }
 
 fn print_write_warning(error: anyhow::Error) {

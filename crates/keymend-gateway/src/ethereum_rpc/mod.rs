@@ -98,6 +98,11 @@ impl EthereumRpc {
         Ok(())
     }
 
+    /// Waits until the history file has the reports of all responses, or a timeout.
+    pub(crate) async fn flush_reports(&self) {
+        self.history_file.flush_reports().await;
+    }
+
     /// Answers one call or a batch.
     pub(crate) async fn answer_body(
         &self,

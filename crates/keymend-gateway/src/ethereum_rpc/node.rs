@@ -12,6 +12,8 @@ use super::error::{INVALID_PARAMS, Result, RpcError};
 use super::history::Payment;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// A payment waits for the genesis block, so this must be below the timeouts of callers.
+const GENESIS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The answers to a transaction that the node claims to have. Only a lookup proves that.
 const KNOWN_PHRASES: [&str; 4] =
@@ -167,7 +169,8 @@ impl EthereumNode {
 
     /// Returns `None` after any failure, since a node can have pruned that block.
     pub(super) async fn fetch_genesis_hash(&self) -> Option<B256> {
-        let block = self.call_method("eth_getBlockByNumber", json!(["0x0", false])).await.ok()?;
+        let request = self.call_method("eth_getBlockByNumber", json!(["0x0", false]));
+        let block = tokio::time::timeout(GENESIS_TIMEOUT, request).await.ok()?.ok()?;
         B256::deserialize(&block["hash"]).ok()
     }
 

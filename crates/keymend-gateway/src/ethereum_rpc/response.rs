@@ -30,8 +30,7 @@ impl PendingResponse {
             history.lock().update_entry(*nonce, *hash, |entry| entry.is_reported = true);
         }
         if !reports.is_empty() {
-            // The worker runs this task next, after the poll in which the connection sends the response.
-            tokio::spawn(file.clone().save_reports(reports.clone()));
+            file.save_reports(reports.clone());
         }
         self.transmissions.get_mut().clear();
     }

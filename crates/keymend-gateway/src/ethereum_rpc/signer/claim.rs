@@ -159,7 +159,7 @@ fn may_contest(
     node_entry: Option<&NodeEntry>,
 ) -> bool {
     let is_decided = entries.iter().any(Entry::is_acknowledged)
-        || node_entry.is_some_and(|found| found.is_mined || found.entry.is_reported);
+        || node_entry.is_some_and(|found| found.is_mined || found.entry.may_be_reported());
     let is_vacant = node_entry.is_none() && (owner.is_missing || !owner.may_resend());
     let is_contender = owner.payment.call_id != call.id.get_cancellation_id()
         && entries.iter().any(|entry| call.is_paid_by(&entry.payment));

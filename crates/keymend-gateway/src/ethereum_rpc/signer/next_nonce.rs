@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
+use tokio::time::{Instant, sleep};
 
 use super::chain::{Chain, NodeEntry, describe_file_error};
 use crate::ethereum_rpc::error::{Result, RpcError};
@@ -14,6 +15,9 @@ use crate::ethereum_rpc::response::PendingResponse;
 const RESEND_DELAY: Duration = Duration::from_secs(2);
 /// The unreported live transactions at which a nonce gets no new payment. Each costs a lookup.
 const MAX_CONTENDER_COUNT: usize = 32;
+/// How long another process may take to write `is_reported` after its response.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Whether the node has a transaction with a nonce.
 enum NonceState {
@@ -141,10 +145,29 @@ impl Chain {
                 Some(NodeEntry { entry, .. }) => entry.hash,
                 None => last.hash,
             };
+            if entries.iter().any(|entry| entry.hash == hash && entry.is_from_file)
+                && self.wait_for_report(nonce, hash).await?
+            {
+                continue;
+            }
             // One earlier transaction answers one call, also within a batch.
             response.add_report(self.build_reference(nonce, hash));
             return Err(RpcError::equal_transaction(nonce, hash));
         }
         Ok(())
+    }
+
+    /// Returns whether the file marks `hash` as reported within [`REPORT_TIMEOUT`].
+    async fn wait_for_report(&self, nonce: u64, hash: B256) -> Result<bool> {
+        let deadline = Instant::now() + REPORT_TIMEOUT;
+        loop {
+            let entries = self.file.read_entries(self.account_id, nonce).await;
+            let entries = entries.map_err(|error| describe_file_error("read", &error))?;
+            let is_reported = entries.iter().any(|entry| entry.hash == hash && entry.is_reported);
+            if is_reported || Instant::now() >= deadline {
+                return Ok(is_reported);
+            }
+            sleep(REPORT_POLL_INTERVAL).await;
+        }
     }
 }
