@@ -4,6 +4,6 @@
 
 **Cause.** Only a restart left the record that puts a host first. The start of a stopped node did not.
 
-**Fix.** Each start within `upgrade.yml` leaves it.
+**Fix.** Each start within `upgrade.yml` leaves [a record of its own](ansible-rollback-restarted-started-nodes-together.md).
 
 **Test.** `tests/ansible/run` (node 2 starts on a wrong port).

@@ -1,5 +1,5 @@
-# Adds the host to the group keymend_repairs if its node is stopped or not ready, or its last restart
-# has not finished.
+# Adds the host to the group keymend_repairs if its node is stopped or not ready, its last restart
+# has not finished, or it does not answer after an unfinished start.
 - name: Check that the node runs
   ansible.builtin.command: systemctl is-active --quiet keymend
   register: keymend_activity
@@ -28,9 +28,15 @@
   ansible.builtin.stat: { path: "{{ keymend_restart_record }}" }
   register: keymend_record
 
+- name: Check whether the last start of a silent node has finished
+  ansible.builtin.stat: { path: "{{ keymend_start_record }}" }
+  when: keymend_activity.rc == 0 and keymend_report.rc != 0
+  register: keymend_silent_start
+
 - name: Select the node for a repair
   ansible.builtin.group_by: { key: keymend_repairs }
   when: >-
     keymend_activity.rc != 0 or keymend_record.stat.exists
+    or (keymend_report.rc != 0 and keymend_silent_start.stat.exists)
     or (keymend_report.rc == 0 and not (keymend_report.stdout | from_json).is_ready)
   changed_when: false

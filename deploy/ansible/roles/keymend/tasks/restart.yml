@@ -49,10 +49,13 @@
       ansible.builtin.fail: { msg: "{{ keymend_verdict.stderr or keymend_verdict.msg }}" }
       when: keymend_verdict.rc != 0
 
+    - name: Record the restart until the cluster is healthy
+      ansible.builtin.file: { path: "{{ keymend_restart_record }}", state: touch, follow: false, mode: "0644" }
+
     - ansible.builtin.import_tasks: start.yml
 
 - ansible.builtin.import_tasks: wait.yml
 
-- name: Remove the marker and the record of a finished restart
+- name: Remove the marker and the records of a finished restart
   ansible.builtin.file: { path: "{{ item }}", state: absent }
-  loop: ["{{ keymend_stop_marker }}", "{{ keymend_restart_record }}"]
+  loop: ["{{ keymend_stop_marker }}", "{{ keymend_restart_record }}", "{{ keymend_start_record }}"]

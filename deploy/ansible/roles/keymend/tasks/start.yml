@@ -1,6 +1,6 @@
 # Otherwise a rollback would wait for a node that this start leaves silent.
 - name: Record the start until the cluster is healthy
-  ansible.builtin.file: { path: "{{ keymend_restart_record }}", state: touch, follow: false, mode: "0644" }
+  ansible.builtin.file: { path: "{{ keymend_start_record }}", state: touch, follow: false, mode: "0644" }
   when: keymend_is_upgrade | default(false)
 
 # started.stat follows the start, so an interrupted run leaves the node marked for a restart.
