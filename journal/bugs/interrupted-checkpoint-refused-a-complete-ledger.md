@@ -8,7 +8,7 @@ The result has the same bytes as a main file whose log is lost, so no check of t
 **Fix.** Between those commits, the log has a second hard link, whose name has the checkpoint's generation. If the log is missing and the main file has the 0 with that generation, a start links the log back. Its first commit then sets the 1.
 
 **Why no lost log is accepted.** The checks are unchanged, and the start only gets a log back. That is the same file as the log of the run that wrote the main file's generation, so it has all commits of that run.
-Replaying it changes nothing in a merged main file, and completes a torn one. Each later run raises the main file's generation before it releases a decision, so an old link, or a copy of one, then no longer matches.
+It is restored only [if its replay changes nothing](restored-link-corrupted-an-edited-ledger.md). Each later run raises the main file's generation before it releases a decision, so an old link, or a copy of one, then no longer matches.
 A copy of a running co-signer's directory is a backup, with or without the link.
 
 | Rejected | Why |

@@ -8,7 +8,8 @@
 //! A close between the 0 and the 1 copies the 0 and deletes the log. So the log has a second hard link
 //! for that time, from which a start restores it.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -31,17 +32,36 @@ pub(super) fn find_missing_log(path: &Path) -> Result<Option<PathBuf>> {
     Ok((!has_log).then(|| log_path.into()))
 }
 
-/// Restores a missing log, if the main file is at an interrupted checkpoint whose link remains.
+/// Restores a missing log, if the main file is at an interrupted checkpoint whose link remains,
+/// and already has every page of that link.
 ///
 /// Each start raises the main file's generation, so the link of an earlier run does not match.
 pub(super) fn restore_log(path: &Path) -> Result<()> {
     if let Some(log_path) = find_missing_log(path)?
         && let Ok(Some(link_path)) = read_link_path(&open_connection(path, "immutable=1")?)
+        && is_log_merged(path, &link_path).unwrap_or(false)
     {
         // After a failure, `check_completeness` refuses the ledger.
         drop(fs::hard_link(link_path, log_path));
     }
     Ok(())
+}
+
+/// Returns whether a replay of `link_path` changes no byte of `path`. It modifies only copies.
+///
+/// A write by another program, such as `VACUUM`, keeps the generation, and the replay would corrupt it.
+fn is_log_merged(path: &Path, link_path: &str) -> Result<bool> {
+    let directory = tempfile::tempdir_in(Path::new(link_path).with_file_name(""))?;
+    let copy_path = directory.path().join("ledger");
+    fs::copy(link_path, directory.path().join("ledger-wal"))?;
+    fs::copy(path, &copy_path)?;
+    run_full_checkpoint(&open_connection(&copy_path, "mode=rw")?)?;
+    // A read error has the path of its file, so it equals nothing in the other file.
+    let [original, copy] = [path, &copy_path].map(|path| {
+        let file = BufReader::new(File::open(path)?);
+        anyhow::Ok(file.bytes().map(move |byte| byte.map_err(|_| path)))
+    });
+    Ok(original?.eq(copy?))
 }
 
 /// Returns the path of the log's second link. It fails unless `is_complete` is 0.

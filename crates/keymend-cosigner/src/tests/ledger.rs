@@ -565,6 +565,23 @@ fn ledger_opens_after_the_merge_of_an_interrupted_checkpoint() {
 }
 
 #[test]
+fn link_of_an_interrupted_checkpoint_is_not_replayed_over_a_changed_ledger() {
+    for (is_closing, statement) in [(false, "VACUUM"), (true, "DROP TABLE fault; VACUUM")] {
+        let directory = interrupt_checkpoint(is_closing);
+        let path = directory.path().join("ledger");
+        execute_statements(&path, &format!("DROP TRIGGER inject_fault; {statement}"));
+        let content = fs::read(&path).unwrap();
+        let result = Ledger::open_file(&path, parse_rules(&format_rules()), START_MS).map(drop);
+        assert!(fs::read(&path).unwrap() == content, "the start has changed the ledger");
+        assert!(format!("{:#}", result.unwrap_err()).contains("is missing"));
+        execute_statements(&path, "UPDATE state SET is_complete = 1");
+        let mut ledger = TestLedger::open(directory, &format_rules(), START_MS);
+        assert_eq!(ledger.request_transfer(1, 10, START_MS), "denied");
+        assert_eq!(ledger.request_transfer(1, 9, START_MS), "ok");
+    }
+}
+
+#[test]
 fn files_of_an_interrupted_checkpoint_hide_no_later_loss_of_the_log() {
     let (original, copy) = (interrupt_checkpoint(true), tempfile::tempdir().unwrap());
     for entry in fs::read_dir(original.path()).unwrap().map(Result::unwrap) {
