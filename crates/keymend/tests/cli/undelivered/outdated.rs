@@ -4,6 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use keymend_admin::Session;
+use keymend_client::Client;
 use keymend_crypto::identity::SigningKey;
 use keymend_protocol::NodeId;
 use keymend_protocol::cluster::{KeyStatus, Record};
@@ -629,6 +630,27 @@ async fn discarded_destruction_stays_out_of_the_file_after_a_commit() {
     let state = keymend_api::ClusterFile::load_state(workspace.get_path("lost.json")).unwrap();
     assert_ne!(state.get_key_status(&key_id.parse().unwrap()), KeyStatus::Destroyed);
     workspace.run_command("cluster sync --cluster lost.json");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a running client saves a discarded destruction")]
+async fn discarded_destruction_stays_out_of_the_file_of_a_running_client() {
+    let workspace = Workspace::new();
+    let (cluster, key_id, other_id) = start_scheduled_cluster(&workspace).await;
+    workspace.run_command(&format!("key destroy {key_id} {APPROVAL}"));
+    workspace.run_command(&format!("key disable {other_id} {APPROVAL}"));
+    restore_disks(&workspace, &cluster).await;
+    let path = workspace.get_path("lost.json");
+    let client = Client::from_files(&path, workspace.get_path("client.key")).unwrap();
+    let discard = format!("{SYNC} --discard-withheld --cluster lost.json");
+    workspace.expect_error(0, &discard, "Discarded");
+    client.update_cluster_file().await;
+    let state = keymend_api::ClusterFile::load_state(&path).unwrap();
+    assert_ne!(
+        state.get_key_status(&key_id.parse().unwrap()),
+        KeyStatus::Destroyed,
+        "known issue: a running client saves a discarded destruction"
+    );
 }
 
 /// The restore loses the destruction of the first key, a rotation, the destruction of the second key
