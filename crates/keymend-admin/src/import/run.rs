@@ -88,10 +88,11 @@ pub async fn run_import(
         (0..plan.entries.len()).filter(|offset| !plan.details[*offset].is_finished).collect();
     let is_approved = plan.check_approval(&client.get_cluster_state()).is_ok();
     let (mut failures, mut failed_node_ids) = (Vec::new(), BTreeSet::new());
+    let mut files = DealingFiles { paths: dealing_paths, contents: Vec::new() };
     while plan.list_unfinished_entries().count() > problems.len() {
         plan.check_approval(&client.get_cluster_state())?;
         let pass =
-            import_keys(client, &mut plan, dealing_paths, &problems, &failed_node_ids, observer);
+            import_keys(client, &mut plan, &mut files, &problems, &failed_node_ids, observer);
         let node_id = match pass.await? {
             PassResult::Finished(pass_failures) => {
                 failures = pass_failures;
@@ -153,7 +154,7 @@ enum PassResult {
 async fn import_keys(
     client: &Client,
     plan: &mut Plan,
-    dealing_paths: &[PathBuf],
+    files: &mut DealingFiles<'_>,
     problems: &BTreeMap<usize, String>,
     failed_node_ids: &BTreeSet<NodeId>,
     observer: &dyn Observer,
@@ -162,7 +163,7 @@ async fn import_keys(
     let state = client.get_cluster_state();
     let recipients = ImportKeys::verify_keys(&state, &plan.import, &import_keys)?;
     let silent_voters = find_silent_voters(&state, plan, &import_keys);
-    let dealings = read_dealings(dealing_paths, plan, &recipients)?;
+    let dealings = read_dealings(files, plan, &recipients)?;
     let (import_id, tree) = (plan.import.compute_id(), build_key_tree(&plan.entries));
     let build_arguments = |offset: usize| -> Result<ImportArguments> {
         let entry = plan.entries[offset].clone();
@@ -230,24 +231,34 @@ async fn import_keys(
     Ok(PassResult::Finished(failures))
 }
 
+/// Each file is read once, since it can be a pipe.
+struct DealingFiles<'a> {
+    paths: &'a [PathBuf],
+    /// Those of the first `paths`, which a pass has read.
+    contents: Vec<DealingFile>,
+}
+
 /// Skips the dealings for import keys that their holders no longer have.
 fn read_dealings(
-    dealing_paths: &[PathBuf],
+    files: &mut DealingFiles<'_>,
     plan: &Plan,
     current: &ImportKeys,
 ) -> Result<BTreeMap<KeyId, Vec<SourceDealing>>> {
     let (import_id, mut dealings) =
         (plan.import.compute_id(), BTreeMap::<_, Vec<SourceDealing>>::new());
-    for path in dealing_paths {
+    for path in &files.paths[files.contents.len()..] {
         let file = DealingFile::load(path)?;
         let actual = file.import_id;
         ensure!(actual == import_id, "{path:?} belongs to import_id {actual}, not {import_id}");
-        for KeyDealing { key_id, recipients, dealing } in file.dealings {
-            if current.select_recipients(&key_id).map(hash_recipients) == Ok(recipients) {
-                let of_key = dealings.entry(key_id).or_default();
-                of_key.retain(|earlier| earlier.dealer != dealing.dealer);
-                of_key.push(dealing);
-            }
+        files.contents.push(file);
+    }
+    for KeyDealing { key_id, recipients, dealing } in
+        files.contents.iter().flat_map(|file| &file.dealings)
+    {
+        if current.select_recipients(key_id).map(hash_recipients) == Ok(*recipients) {
+            let of_key = dealings.entry(*key_id).or_default();
+            of_key.retain(|earlier| earlier.dealer != dealing.dealer);
+            of_key.push(dealing.clone());
         }
     }
     Ok(dealings)

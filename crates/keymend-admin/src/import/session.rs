@@ -92,14 +92,14 @@ pub async fn wait_for_lost_import_key(
     }
 }
 
-/// Fails unless every node confirms that it has no import key, or the import is cancelled.
+/// Fails unless every node confirms that it has no import key.
 pub async fn erase_import_keys(client: &Client, import: &Import) -> Result<()> {
+    let import_id = import.compute_id();
+    let step = TransferStep::CloseImport(import_id);
+    let mut failures = ask_all_nodes(client, get_first_namespace(import)?, step).await.failures;
     // I2: a node erases its key when it learns of the cancellation, and then refuses this step.
-    if client.get_cluster_state().is_import_cancelled(&import.compute_id()) {
-        return Ok(());
-    }
-    let step = TransferStep::CloseImport(import.compute_id());
-    let failures = ask_all_nodes(client, get_first_namespace(import)?, step).await.failures;
+    let cancellation = format!("import_id {import_id} is cancelled");
+    failures.retain(|failure| !failure.contains(&cancellation));
     let message = format!(
         "these nodes may keep their import keys until they restart, the import expires or \
          `import close` succeeds: {}",

@@ -168,7 +168,7 @@ impl Session {
         report.delivery = Some(delivery);
         let save_result = save_result.map_err(|error| match self.cluster_status {
             Some(_) => Error::Incomplete(format!(
-                "the nodes have the change, but the cluster file lacks it: {}. Remove the cause, and \
+                "the change was sent, but the cluster file lacks it: {}. Remove the cause, and \
                  run `keymend cluster sync`",
                 format_error(&error)
             )),

@@ -212,17 +212,31 @@ async fn kill_holder_during_run(is_restarted: bool) -> String {
     let mut command = workspace.build_command("import run --plan plan fifo --timeout 1m");
     let process = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut fifo = File::create(&fifo_path).unwrap();
-    fs::rename(path, &fifo_path).unwrap();
+    // A second read fails, instead of waiting for a writer.
+    fs::remove_file(&fifo_path).unwrap();
     cluster.kill_node(NodeId(1)).await.unwrap();
     if is_restarted {
         cluster.restart_node(NodeId(1)).await.unwrap();
         cluster.wait_until_ready(&cluster.get_node_ids(), TIMEOUT).await.unwrap();
     }
-    fifo.write_all(&fs::read(fifo_path).unwrap()).unwrap();
+    fifo.write_all(&fs::read(path).unwrap()).unwrap();
     drop(fifo);
     let (report, message) = check_output(process.wait_with_output().unwrap(), 4, "import run");
     assert!(message.contains("node_id 1 has lost its import key"), "{message}");
     report
+}
+
+/// I2
+#[tokio::test(flavor = "multi_thread")]
+async fn close_of_a_cancelled_import_needs_the_answer_of_every_node() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.open_import(&format!("scheme,public_key\n{ECDSA},{}", compute_point(7)));
+    let state = ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
+    let import_id = state.get_imports().keys().next().unwrap();
+    cluster.kill_node(NodeId(5)).await.unwrap();
+    workspace.run_with_code(4, &format!("import cancel {import_id} {APPROVAL}"));
+    workspace.expect_error(4, "import close --plan plan", "succeeds: node_id 5 (");
 }
 
 /// I2
