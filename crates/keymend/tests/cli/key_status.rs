@@ -113,7 +113,7 @@ async fn delivers_a_change_although_the_outdated_cluster_file_cannot_be_saved() 
         .env_clear()
         .output();
     let (_, message) = check_output(output.unwrap(), 4, &script);
-    assert!(message.contains("cannot write") && message.contains("nodes have"), "{message}");
+    assert!(message.contains("cannot write") && message.contains("was sent"), "{message}");
     assert_eq!(workspace.run_json(&format!("key show {key_id}"))["status"], "disabled");
 }
 
