@@ -90,7 +90,7 @@ While that destruction wins, the node neither votes for it nor erases the key. I
 
 **Argument.**
 
-- *One holder suffices.* Each vote and each erasure needs a confirmation from every holder that is at most 5 s old (T7). 0.2.0-alpha.4 requires that too. For erasures, such a holder equals the stopped one that the warning asks for, but it [blocks no move](bugs/cancellation-of-an-erased-key-blocked-erasures.md).
+- *One holder with a share suffices.* Each vote and each erasure needs a confirmation from every holder that is at most 5 s old (T7). 0.2.0-alpha.4 requires that too. For erasures, such a holder equals the stopped one that the warning asks for, but it [blocks no move](bugs/cancellation-of-an-erased-key-blocked-erasures.md).
 - *It causes nothing.* The note is read in two conditions of an erasure, and can only make them false. It is in no digest, tag, status field, download or peer message, so no record, admission or merge changes.
   The command ignores the answers, so its checks, warnings and exit codes are those of nodes without the route. That excludes the cause of the excerpts' regressions.
 - *It needs the operators.* The copy takes only what `POST /v1/cluster` takes from anyone: certified entries that continue the node's log, and pending changes of the operators that those prove. So the sender could have cancelled that destruction outright.

@@ -9,7 +9,7 @@ A model review of 0.2.0-alpha.4 listed 26 documented limits for which some desig
 | 1 | A confirmed key's catalog row spreads only 2 s later | Fixed | [The answer waits for the row](bugs/row-spread-after-the-answer.md). Its test now asserts the right result |
 | 2 | A resumed memory snapshot repeats nonces and VOLEs | Feature | Each copy has the same memory, and hears only 2 corrupt signers, with which it must sign (P4). Fresh entropy for each request [still repeats the open sessions](bugs/stolen-and-resumed-memory.md#snapshots). Only deterministic nonces with proofs resist it, which are another signing protocol. `copy_of_a_process_repeats_pooled_nonces` stays |
 | 3 | Stolen memory and recorded traffic defeat refreshes for 71 minutes | Fixed, up to a minute before and 4 after | [A refresh renews the secrets](bugs/tls-sessions-outlive-a-refresh.md) |
-| 4 | A power loss during a stall of 3 audit volumes loses events | Fixed, unless no holder's log works | [Every working log stores the event first](bugs/late-audit-log-was-bypassed.md). With none, P4 and the record exclude each other, and `audit.on_stall` chooses |
+| 4 | A power loss during a stall of 3 audit volumes loses events | Fixed, with the exceptions in its file | [Every working log stores the event first](bugs/late-audit-log-was-bypassed.md). With none, P4 and the record exclude each other, and `audit.on_stall` chooses |
 | 5 | A cell that restarts in a partition signs for a revoked client | Narrowed; known issue | [It waits for the voters, then raises an alarm](bugs/returning-cell-ignored-the-voters.md). An expected failure shows the rest |
 | 6 | Retired operator keys approve their hosts at nodes that missed the rotation | Limit | Those nodes get the same bytes as in a run without a rotation, in which the operators replace a node while the others are down. That replacement must work without a quorum (T12). An expiry of operator sets is a feature, and only bounds the time |
 | 7 | Three holders that are cut off sign after a revocation | Limit | They see the same as when the others are down, and must then sign (P4). A lease would break that promise |
@@ -23,10 +23,10 @@ A model review of 0.2.0-alpha.4 listed 26 documented limits for which some desig
 | 15 | Another process overwrites the audit ring | Narrowed; known issue | [The node reads the ring back](bugs/overwritten-audit-ring-went-unnoticed.md) |
 | 16 | All audit logs of a cell are restored to one instant | Feature | The query's input equals that of a query at that instant. Only a record outside the cell shows more |
 | 17 | A restored co-signer ledger forgets amounts, and a thief can save up daily limits | Feature | The restored file equals the ledger at its backup, and the co-signer has no other store. It has no connection to a chain either, so a saved transaction looks like a broadcast one. Replication and a chain client are features |
-| 18 | A client below its quota fills a volume in days | Limit | A finite volume must stop or delete. Deleting by default loses records, and only the operator can name an archive. The forecast alerts first |
-| 19 | One corrupt or dead holder blocks creation, refresh and move | Feature | A dealing with 4 holders is another protocol: V1 erases a version only once all 5 have the next, and with 4, two corrupt holders and one lost disk would leave fewer than 3 shares. Signing and repair continue, and a replacement ends the block |
+| 18 | A client below its quota fills a volume in days | Feature | A cumulative budget for each client would stop only that client. Without it, a finite volume must stop or delete. Deleting by default loses records, and only the operator can name an archive. The forecast alerts first |
+| 19 | One corrupt or dead holder blocks creation, refresh and move | Feature | A dealing with 4 holders is another protocol: V1 erases a version only once all 5 have the next, and with 4, two lost disks alone would lose the key (P7). Signing and repair continue, and a replacement ends the block |
 | 20 | After a restore of a whole cell, a named key of a retired layout needs `key enable` | Limit | Its bytes equal [a foreign key that former holders attach](retired-names.md), and no current node has a row. The answer is an error, and the operators' record is the missing evidence |
-| 21 | A torn page counts as damage until an operator erases it | Limit of one sync for each batch | [A destroyed page equals a misread one](bugs/torn-erasure-was-retained.md), whose erasure could lose a share. A list of free pages is a new file format with twice the syncs. The two tests assert the safe choice, and that no value is lost |
+| 21 | A torn page counts as damage until an operator erases it | Feature | [A destroyed page equals a misread one](bugs/torn-erasure-was-retained.md), whose erasure could lose a share. A list of free pages is a new file format with twice the syncs. The two tests assert the safe choice, and that no value is lost |
 | 22 | `node reseal` leaves the old blocks readable | Fixed | [It overwrites them](bugs/reseal-left-the-old-files-readable.md) |
 | 23 | A signed request can be replayed for 5 minutes | Limit | A replay has the bytes of the client's own retry, which must succeed after a lost answer. Any 3 of 5 holders sign, and two such sets can share only a corrupt one, so no stored set of IDs sees both uses. It signs only the message that the client has requested |
 | 24 | The cluster state, status and metrics are public, and the catalog is unsealed | Feature | Released programs read those routes without a key: SDKs at their start, load balancers and Prometheus. Credentials for them, and a sealed catalog, are a new interface and format. None of them has a share |

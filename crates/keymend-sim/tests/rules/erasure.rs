@@ -66,6 +66,29 @@ fn withheld_cancellation_of_an_erased_key_delays_no_other_erasure() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: erased holders protect no restored share")]
+fn withheld_cancellation_on_erased_holders_protects_three_restored_shares() {
+    let (mut cluster, key, key_id, holders) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    cluster.crash_node(holders[4]);
+    cluster.run_for(10 * SECOND);
+    destroy_key(&mut cluster, key_id);
+    cluster.run_for(SECOND);
+    let backups = take_backups(&cluster, &holders[..3]);
+    cluster.restart_node(holders[4]);
+    wait_for_erasure(&mut cluster, key_id);
+    holders[..3].iter().for_each(|holder| cluster.crash_node(*holder));
+    record_withheld_cancellation(&mut cluster, key_id);
+    restore_disks(&mut cluster, &backups);
+    let has_shares = |cluster: &Cluster| {
+        holders[..3].iter().all(|id| !list_shares(cluster, *id, key_id).is_empty())
+    };
+    assert!(has_shares(&cluster));
+    cluster.run_for(60 * SECOND);
+    assert!(has_shares(&cluster), "known issue: erased holders protect no restored share");
+}
+
+#[test]
 #[should_panic(expected = "known issue: a move drops a withheld cancellation")]
 fn withheld_cancellation_prevents_the_erasure_after_a_move_to_new_nodes() {
     let (mut cluster, key, key_id, former_holders) = start_with_key(5);
