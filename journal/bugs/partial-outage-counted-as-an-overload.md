@@ -7,7 +7,7 @@ Beside 200 calls/s for keys without a quorum, 1,991 of 6,280 calls for healthy k
 So one refusal of an old call was final, and the client took it for a sustained overload, in which the refusals of all other calls are final too.
 
 **Fix.** A call adds up only the waits that end with `overloaded` as its latest error. One wait counts for at most 1.5 s, or 2.5 s in a batch: a node's queue and a backoff take about that long, and the rest is a pause.
-While its key has fewer than 3 reachable holders, that sum is 0, and a refusal counts as `unavailable`. So it is never final, and neither starts nor prolongs a sustained overload.
+While its key has fewer than 3 reachable holders, that sum is 0, and a refusal counts as `unavailable`. So it is never final, and neither starts nor prolongs a sustained overload. [A partitioned client](partitioned-client-never-shed-calls.md) is exempt.
 
 | Rejected | Why |
 |---|---|

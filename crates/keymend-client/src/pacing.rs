@@ -17,6 +17,8 @@ const BUDGET_SCALE: u32 = 8;
 const MAX_WAITING_COUNT: usize = 8192;
 /// A sustained overload ends after this long without a refused call, or without a successful one.
 const SHEDDING_DURATION: Duration = Duration::from_secs(1);
+/// A key without a reachable quorum, or a signature of such a key, is recent for this long.
+const PARTITION_EVIDENCE_DURATION: Duration = Duration::from_secs(1);
 const LOG_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The recent traffic of a client.
@@ -27,6 +29,10 @@ pub(crate) struct Pacing {
     succeeded_at: Instant,
     /// When a sustained overload ends, and the timeout of the call that has waited in vain.
     shedding: Option<(Instant, Duration)>,
+    /// When a request last found fewer than 3 holders of its key reachable.
+    missing_quorum_at: Option<Instant>,
+    /// When such a key last signed. The nodes then reach holders that this client does not.
+    partitioned_at: Option<Instant>,
     waiting_permits: Arc<Semaphore>,
     pub(crate) retry_window: Arc<RetryWindow>,
     next_log_at: Instant,
@@ -40,6 +46,8 @@ impl Pacing {
             attempt_duration: ResponseTime::default(),
             succeeded_at: now,
             shedding: None,
+            missing_quorum_at: None,
+            partitioned_at: None,
             waiting_permits: Arc::new(Semaphore::new(MAX_WAITING_COUNT)),
             retry_window: RetryWindow::new(),
             next_log_at: now,
@@ -85,6 +93,25 @@ impl Pacing {
         let end = self.succeeded_at + SHEDDING_DURATION;
         let previous = self.shedding.filter(|(end, _)| now < *end);
         self.shedding = Some((end, previous.map_or(timeout, |(_, other)| other.max(timeout))));
+    }
+
+    /// Records that a request's key has no reachable quorum.
+    pub(crate) fn record_missing_quorum(&mut self, now: Instant) {
+        self.missing_quorum_at = Some(now);
+    }
+
+    pub(crate) fn has_recent_missing_quorum(&self, now: Instant) -> bool {
+        self.missing_quorum_at.is_some_and(|time| now - time < PARTITION_EVIDENCE_DURATION)
+    }
+
+    /// Records a signature of a key without a reachable quorum.
+    pub(crate) fn record_partition(&mut self, now: Instant) {
+        self.partitioned_at = Some(now);
+    }
+
+    /// Returns whether a key without a reachable quorum has signed recently.
+    pub(crate) fn is_partitioned(&self, now: Instant) -> bool {
+        self.partitioned_at.is_some_and(|time| now - time < PARTITION_EVIDENCE_DURATION)
     }
 
     /// S6: lets one more request wait for an overload to end, unless too many do.

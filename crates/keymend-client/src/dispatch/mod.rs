@@ -373,15 +373,34 @@ impl<'a> Dispatch<'a> {
     }
 
     /// Ends the wait for an overload if the key lacks a quorum, which explains the earlier refusals too.
+    /// While the client is partitioned, its unreachable nodes do not show that.
     fn check_quorum(&mut self, now: Instant) {
-        let seed = self.request.get_placement_seed();
-        if seed.is_some_and(|seed| !self.client.has_reachable_quorum(seed)) {
+        if !self.is_quorum_unreachable() {
+            return;
+        }
+        let mut pacing = self.client.shared.pacing.lock();
+        pacing.record_missing_quorum(now);
+        if !pacing.is_partitioned(now) {
             self.retries.reset_overload_wait(now - self.started);
             if self.has_overload_error() {
                 let message = format!("fewer than {THRESHOLD} holders of the key are reachable");
                 self.last_error = Some(RequestError::new(ErrorCode::Unavailable, message).into());
             }
         }
+    }
+
+    /// Records a partition of the client if the key, which has just signed, has no reachable quorum.
+    fn detect_partition(&self, now: Instant) {
+        // Avoids a selection of holders for each signature while all quorums are reachable.
+        let needs_check = self.client.shared.pacing.lock().has_recent_missing_quorum(now);
+        if needs_check && self.is_quorum_unreachable() {
+            self.client.shared.pacing.lock().record_partition(now);
+        }
+    }
+
+    fn is_quorum_unreachable(&self) -> bool {
+        let seed = self.request.get_placement_seed();
+        seed.is_some_and(|seed| !self.client.has_reachable_quorum(seed))
     }
 
     fn has_overload_error(&self) -> bool {
@@ -510,6 +529,9 @@ impl<'a> Dispatch<'a> {
                     pacing.record_duration(now, (now - started) / self.timer.batch_factor);
                     upload.inspect(|upload| upload.record_success(self.request, now - started));
                     pacing.budget.refund_token(cause);
+                }
+                if matches!(response, Response::Signature(_)) {
+                    self.detect_partition(now);
                 }
                 return Ok(match response {
                     Response::Key(key) if self.request.item.operation.is_key_read() => {

@@ -127,6 +127,46 @@ async fn refusals_during_a_partial_outage_shorten_no_later_wait() {
     assert_eq!(results.iter().filter(|result| result.is_err()).count(), 0);
 }
 
+/// S6: the nodes refuse a key with 2 reachable holders as `overloaded`, and sign for another key.
+/// That shows a partition of the client only if the other key has no reachable quorum either.
+#[tokio::test(start_paused = true)]
+async fn overload_is_final_if_keys_sign_without_a_reachable_quorum() {
+    for is_partitioned in [true, false] {
+        let mut cluster = MockCluster::start().await;
+        let client = cluster.create_client().with_timeout(Duration::from_secs(10));
+        assert_eq!(client.connect_all().await, []);
+        let (refused, holders) = cluster.build_arguments(1, b"");
+        let stopped = &holders[..3];
+        let mut other_keys = (2..=u8::MAX).map(|byte| cluster.build_arguments(byte, b""));
+        let (signed, _) = other_keys
+            .find(|(_, others)| stopped.iter().all(|node| others.contains(node)) == is_partitioned)
+            .unwrap();
+        for node_id in stopped {
+            cluster.stop_node(*node_id).await;
+        }
+        let key_id = refused.key_id;
+        cluster.set_script(move |_, request, response| {
+            match request.item.operation.get_key_id() == Some(&key_id) {
+                true => refuse_request(ErrorCode::Overloaded),
+                false => Reply::Answer(response),
+            }
+        });
+        let send_load = async {
+            for _ in 0..110 {
+                client.sign(signed.clone()).await.unwrap();
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let measure_call = async {
+            let started = Instant::now();
+            (client.sign(refused).await.unwrap_err(), started.elapsed())
+        };
+        let ((error, duration), ()) = tokio::join!(measure_call, send_load);
+        let is_shed = error.get_code() == Some(ErrorCode::Overloaded) && duration.as_secs() < 9;
+        assert_eq!(is_shed, is_partitioned, "{error} after {duration:?}");
+    }
+}
+
 /// The client is paused for 5.5 s after the first refusals.
 #[tokio::test(start_paused = true)]
 async fn pause_of_the_client_during_an_overload_fails_no_call() {
