@@ -239,7 +239,9 @@ impl Reconciler {
     /// Suspends the task of `key_id`, whose round has ended. Returns false if it needs a retry.
     pub(super) fn suspend_task(&mut self, context: &Context, key_id: KeyId) -> bool {
         let possible_holders = || self.list_possible_holders(context, &key_id);
-        let has_many_tasks = self.tasks.len() > context.limits.recovery_window;
+        // P6: a failed probe that remained a task would keep its slot, and no other key would be probed.
+        let has_many_tasks = self.tasks.len() > context.limits.recovery_window
+            || self.suspensions.probes.contains(&key_id);
         let suspension = (self.tasks.get(&key_id)).and_then(|task| {
             task.create_suspension(context, &key_id, possible_holders, has_many_tasks)
         });
@@ -363,12 +365,15 @@ impl Reconciler {
             self.request_scan(context, |cause| cause.includes_refused_keys = true);
         }
         probes.retain(|key_id| self.tasks.contains_key(key_id));
-        let start = self.suspensions.last_probe.take().map_or(Unbounded, Excluded);
+        let start = self.suspensions.last_probe.map_or(Unbounded, Excluded);
         let free_count =
             MAX_PROBE_COUNT.min(context.limits.recovery_window).saturating_sub(probes.len());
         let keys = self.suspensions.list_keys(start).take(free_count);
         let keys: Vec<_> = keys.map(|(key_id, key)| (*key_id, key.find_silent_holder())).collect();
-        self.suspensions.last_probe = keys.last().map(|(key_id, _)| *key_id);
+        // A tick without a free slot keeps the cursor. Only the end of the keys resets it.
+        if free_count > 0 {
+            self.suspensions.last_probe = keys.last().map(|(key_id, _)| *key_id);
+        }
         for (key_id, _) in keys.into_iter().filter(|(_, holder)| holder.is_none()) {
             self.resume_task(context, key_id);
             probes.push(key_id);

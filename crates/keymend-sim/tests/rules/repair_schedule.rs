@@ -429,3 +429,25 @@ fn refused_keys_wait_without_tasks_and_resume_together() {
         assert_eq!((recovery.is_complete, recovery.repaired), (true, held_count), "{is_disk_full}");
     }
 }
+
+/// P6: a probe whose round outlasts the round of an older task does not keep its slot.
+#[test]
+fn probes_retry_every_refused_key_during_a_lasting_fault() {
+    let counts = [1, 2, 4].map(|recovery_window| {
+        let (mut cluster, key_ids) =
+            start_with_keys(6, 40, Limits { recovery_window, ..Limits::default() });
+        cluster.replace_node(REQUESTER);
+        cluster.set_disk_full(REQUESTER, true);
+        cluster.run_for(40 * SECOND);
+        cluster.set_disk_step_time(REQUESTER, Duration::from_millis(300));
+        cluster.run_for(60 * SECOND);
+        let requests = record_messages(&mut cluster, |_, _, message| match message {
+            Message::Repair(RepairMessage::Request { target, .. }) => Some(target.key_id),
+            _ => None,
+        });
+        cluster.run_for(200 * SECOND);
+        let retried: BTreeSet<_> = requests.take().into_iter().collect();
+        (retried.len(), select_keys(&cluster, &key_ids, &[REQUESTER]).len())
+    });
+    assert!(counts.iter().all(|(retried, held)| retried == held), "{counts:?}");
+}
