@@ -420,3 +420,25 @@ fn drained_node_with_a_cut_link_permits_the_retirement_only_after_the_move() {
     assert_eq!(list_shares(&cluster, drained, key_id).len(), 1);
     assert!(has_retired, "{:?}", list_blockers(&cluster));
 }
+
+#[test]
+fn blockers_name_the_cut_link_of_each_drained_node() {
+    let (mut cluster, ..) = start_with_key(9);
+    for _ in 0..30 {
+        cluster.create_key(Scheme::Ed25519);
+    }
+    let drained_ids = [7, 8, 9].map(NodeId);
+    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(0)]);
+    cluster.change_layout(&[], &drained_ids);
+    for node_id in drained_ids {
+        cluster.block_direction(node_id, NodeId(1));
+        cluster.block_direction(NodeId(1), node_id);
+    }
+    cluster.run_for(30 * SECOND);
+    let blockers = list_blockers(&cluster);
+    for node_id in drained_ids {
+        let prefix = format!("node {node_id} holds");
+        let blocker = blockers.iter().find(|blocker| blocker.starts_with(&prefix));
+        assert!(blocker.is_some_and(|text| text.contains("no link to node 1")), "{blockers:?}");
+    }
+}

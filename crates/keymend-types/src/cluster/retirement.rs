@@ -147,6 +147,13 @@ impl ClusterState {
             let node_ids: Vec<_> =
                 unconfirmed.iter().map(|member| member.node_id.to_string()).collect();
             let node_ids = node_ids.join(", ");
+            let stuck_descriptions: Vec<_> = (unconfirmed.iter())
+                .filter(|member| self.is_count_stuck(member.node_id, statuses))
+                .map(|member| &statuses[&member.node_id])
+                .filter_map(|status| {
+                    Some(describe_remaining_keys(self, status, status.keys.awaiting_move?))
+                })
+                .collect();
             if count_placeable(unconfirmed.iter().map(|member| member.zone.as_str())) >= THRESHOLD {
                 let is_drained_and_silent = |member: &&Member| {
                     !statuses.contains_key(&member.node_id)
@@ -159,9 +166,16 @@ impl ClusterState {
                     }
                     false => "",
                 };
-                blockers.push(format!(
-                    "nodes {node_ids} are unreachable or have not counted their keys yet{remedy}"
-                ));
+                let cause = match stuck_descriptions.len() {
+                    0 => "are unreachable or have not counted their keys yet",
+                    count if count == unconfirmed.len() => {
+                        "cannot confirm that their keys have moved"
+                    }
+                    _ => {
+                        "are unreachable, cannot erase moved shares, or have not counted their keys yet"
+                    }
+                };
+                blockers.push(format!("nodes {node_ids} {cause}{remedy}"));
             }
             // A replacement has no share of an unrecoverable key, and so does not count it.
             // Without the inventories of its other holders, it does not even know the key.
@@ -182,6 +196,10 @@ impl ClusterState {
                      unrecoverable keys; start them, restore or destroy those keys, or name drained \
                      nodes in `layout retire --accept-key-loss`"
                 ));
+            }
+            // A stuck count alone blocks nothing, but its cause can also prevent the moves.
+            if !blockers.is_empty() {
+                blockers.extend(stuck_descriptions);
             }
             blockers
         };
