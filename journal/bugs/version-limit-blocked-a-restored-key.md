@@ -22,3 +22,8 @@ The limit bounds only an entry's size, and the checks of an admitted version are
 **Limit.** Enough interrupted dealings still exhaust any limit, and the key then needs a drain. The simulator's last phase does not drain, and was not changed.
 
 **Tests.** `limits::key_converges_through_a_lower_version_when_a_holder_is_at_the_limit` and `limits::key_converges_when_repairs_have_taken_a_holder_to_the_limit`. Each fails without its part.
+
+## A further seed
+
+Seed 1000203064514 fails K6 at 53fe5e3f, with this fix. Four holders of a key and another node are restored, and 4 other nodes stop for 106 s. After their return, the fifth holder has the row's version and 5 committed ones above it.
+Restored holders have an older settled version and some of the committed ones, and stay `blocked` with `VersionLacksHelpers`. No version settles within 150 s. Only that last report was read: the cause is unknown, and no fix was tried.
