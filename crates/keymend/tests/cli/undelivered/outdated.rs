@@ -823,7 +823,11 @@ async fn withheld_cancellation_prevents_the_erasure_until_a_later_destruction() 
     }
     for node_id in cluster.get_node_ids() {
         crate::support::wait_until("the node serves", || {
-            workspace.run_json(&format!("node status {node_id}"))["state"] == "serving"
+            // The command fails until the restarted process listens.
+            let command = format!("node status {node_id} --json");
+            let output = workspace.build_command(&command).output().unwrap();
+            serde_json::from_slice::<serde_json::Value>(&output.stdout)
+                .is_ok_and(|status| status["state"] == "serving")
         });
     }
     // An erasure needs one round of heartbeats, and at most the 10 s of a late destruction.
