@@ -1,7 +1,5 @@
 # After a long outage, stored keys hide the missing ones from the decision on a pass
 
-**Open.** The fix below is a proposal. It was neither built nor measured, and no test covers the bug.
-
 **Found by** `benchmarks/replace_beside_faults.py` with its defaults: 6 nodes with a million shares each, and a zone that stops for 120 s during a rebuild.
 The target is a complete recovery 30 s after the outage. These are all runs, on 32 cores of an AMD EPYC without IFMA. Runs 1 to 3 are at 8b8c370a.
 Runs 4 to 6 are at 9eb07f14, with temporary counters and log lines in the reconciler. Each run ended with all shares, and no node exited.
@@ -29,7 +27,7 @@ So no further pass stalled, lost a helper, or waited for another pass: none star
 
 ## Cause
 
-`count_absent_keys` in `reconcile/suspension.rs` samples the 512 suspended keys with the lowest IDs, and scales the number of those without an entry. Its result shows that the sample had no such key in runs 5 and 6, and at most one in run 4.
+`count_absent_keys` in `reconcile/suspension.rs` sampled the 512 suspended keys with the lowest IDs, and scaled the number of those without an entry. Its result shows that the sample had no such key in runs 5 and 6, and at most one in run 4.
 
 The explanation is inferred from the counts, since the sample itself was not logged. A pass starts at the lowest key IDs, and stores some thousand keys before the zone stops.
 60% of a node's keys have both nodes of that zone as holders. Those that are already stored lack 3 answers (R6), so they are suspended too, with `has_share`. They precede every missing key, and 512 of them fill the sample.
@@ -41,14 +39,13 @@ The explanation is inferred from the counts, since the sample itself was not log
 An outage that begins more than a moment after the start of a rebuild should therefore be slow every time.
 The 116 s in [returned-zone-left-a-large-store-to-single-repairs.md](returned-zone-left-a-large-store-to-single-repairs.md) may have had this cause, and not only busy cores.
 
-## Proposed fix
+## Fix
 
-In `count_absent_keys`, take the sample from `Suspensions::list_missing_shares`, and scale it by `missing_share_count` instead of `keys.len()`. Keep the test for an entry, because a key with an older version has no share and is still not absent.
-The density then extends from the first missing key upwards. This only changes when a pass starts, and needs no change of a format or message.
+`count_absent_keys` takes its sample from `Suspensions::list_missing_shares`, and scales it by `missing_share_count`. It keeps the test for an entry, because a key with an older version has no share and is still not absent.
+The density then extends from the first missing key upwards. This only changes when a pass starts.
 
-- `list_missing_shares` walks over the stored keys before the first missing one. The decision repeats in each slice while another pass runs, so return early in that case.
+- `list_missing_shares` walks over the stored keys before the first missing one. So a decision for a further pass now stands until the running pass ends, instead of being repeated in each slice.
 - A range stores no key that has a task. Run 4 had 174,000 tasks when the zone returned. If all of those were missing keys, their single repairs would still take about 20 s.
-- Run 1 suggests about 11 s with a pass, but nothing shows directly that it had one.
 
-**Proposed test.** Vary `unlisted_keys_are_repaired_in_ranges_when_a_holder_returns`: stop the two holders only after the pass has stored more than `range_keys` of their common keys, and before the pulls have confirmed those.
-Keep its bound on the requests for single keys. Then repeat the benchmark, and count only runs whose fourth row is in the thousands.
+**Test.** `repair_schedule::missing_keys_are_repaired_in_ranges_after_an_outage_in_the_middle_of_a_pass` stops the zone after the pass has stored 32 of its keys, with samples of 16.
+It saw 1,278 requests for single keys without the fix, and none with it.

@@ -405,13 +405,16 @@ impl Reconciler {
     /// R11: many missing shares get a pass over the ranges, and the next scan resumes the keys that it
     /// leaves. The pass waits for no running scan, whose keys can be queued behind all single repairs.
     fn start_pass_for_returned_holder(&mut self, context: &mut Context) -> Option<()> {
-        self.suspensions.next_cause.as_ref().filter(|cause| cause.has_returned_holder)?;
-        let needs_pass = self.is_pass_faster(context, self.count_absent_keys(context));
-        if needs_pass {
+        let cause = self.suspensions.next_cause.as_ref()?;
+        // The estimate can visit all suspended keys, so it is not repeated until the running pass ends.
+        if !cause.has_returned_holder || (cause.follows_pass && self.range_pass.is_some()) {
+            return None;
+        }
+        if self.is_pass_faster(context, self.count_absent_keys(context)) {
+            self.suspensions.next_cause.as_mut()?.follows_pass = true;
             self.start_further_pass(context)?;
         }
-        let cause = self.suspensions.next_cause.as_mut()?;
-        (cause.has_returned_holder, cause.follows_pass) = (false, cause.follows_pass || needs_pass);
+        self.suspensions.next_cause.as_mut()?.has_returned_holder = false;
         Some(())
     }
 
@@ -421,16 +424,18 @@ impl Reconciler {
         Some(Scan { cause, next_key_id: KeyId::MIN, started_at })
     }
 
-    /// Estimates the missing keys without an entry, from the suspended ones with the lowest IDs. A range
-    /// stores no other.
+    /// Estimates the missing keys without an entry, from the missing shares with the lowest IDs. A range
+    /// stores no other. The keys that an interrupted pass has stored can be suspended too, and precede them.
     ///
     /// The pulls list the keys in ascending order, and need minutes for a million blocked ones. So the
     /// sample's density also stands for the higher key IDs, which they may not have reached.
     fn count_absent_keys(&self, context: &Context) -> usize {
-        let sample = Vec::from_iter(self.suspensions.keys.keys().take(context.limits.range_keys));
+        let sample =
+            Vec::from_iter(self.suspensions.list_missing_shares().take(context.limits.range_keys));
         let absent_count =
             sample.iter().filter(|key_id| context.keys.get_latest(key_id).is_none()).count();
-        let listed_count = self.suspensions.keys.len() * absent_count / sample.len().max(1);
+        let listed_count =
+            self.suspensions.missing_share_count * absent_count / sample.len().max(1);
         if sample.len() < MIN_DENSITY_SAMPLE_COUNT {
             return listed_count;
         }

@@ -12,7 +12,7 @@ use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::repair::RepairMessage;
 use keymend_protocol::{KeyId, Limits, NodeId};
-use keymend_sim::{Cluster, ClusterOptions};
+use keymend_sim::{Cluster, ClusterOptions, Verdict};
 
 use crate::support::*;
 
@@ -236,6 +236,46 @@ fn unlisted_keys_are_repaired_in_ranges_when_a_holder_returns() {
     assert!(request_count < 150, "{request_count} requests for single keys");
 }
 
+/// The keys that the first pass has stored wait for the zone too (R6), and have the lowest IDs.
+#[test]
+fn missing_keys_are_repaired_in_ranges_after_an_outage_in_the_middle_of_a_pass() {
+    let limits = Limits { range_keys: 16, ..Limits::default() };
+    let (mut cluster, key_ids) = start_with_keys(6, 1000, limits);
+    let shares = list_all_shares(&cluster, &key_ids);
+    let common_keys = select_keys(&cluster, &key_ids, &[REQUESTER, ZONE[0], ZONE[1]]);
+    // In a large store, the pass takes seconds, and the pulls lag behind it.
+    cluster.set_frame_hook(|sender, _, frame| match &frame.message {
+        Message::Reconcile(ReconcileMessage::Pull(_)) if sender == REQUESTER => Verdict::Hold,
+        Message::Repair(RepairMessage::RangeRequest(request))
+            if request.keys.first > u32::MAX / 8 =>
+        {
+            Verdict::Hold
+        }
+        _ => Verdict::Deliver,
+    });
+    cluster.replace_node(REQUESTER);
+    let deadline = cluster.get_time() + 20 * SECOND;
+    while common_keys[..32].iter().any(|id| list_shares(&cluster, REQUESTER, *id).is_empty()) {
+        assert!(cluster.step(deadline));
+    }
+    ZONE.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    cluster.clear_frame_hook();
+    cluster.release_held_frames();
+    cluster.run_for(20 * SECOND);
+    let is_missing = |key_id: &&KeyId| list_shares(&cluster, REQUESTER, **key_id).is_empty();
+    let missing_count = common_keys.iter().filter(is_missing).count();
+    assert!(missing_count > 200, "missing_count {missing_count}");
+    assert_eq!(get_recovery(&cluster, REQUESTER).blocked, common_keys.len());
+    ZONE.into_iter().for_each(|node_id| cluster.restart_node(node_id));
+    let single_requests = record_messages(&mut cluster, |_, _, message| {
+        matches!(message, Message::Repair(RepairMessage::Request { .. })).then_some(())
+    });
+    cluster.run_for(20 * SECOND);
+    assert!(get_recovery(&cluster, REQUESTER).is_complete);
+    assert_eq!(list_all_shares(&cluster, &key_ids), shares);
+    assert_eq!(single_requests.borrow().len(), 0);
+}
+
 #[test]
 fn outdated_shares_wait_for_a_silent_holder_without_queries() {
     let (mut cluster, key_ids) = start_with_keys(6, 30, Limits::default());
@@ -264,8 +304,8 @@ fn waiting_key_is_not_forgotten_when_its_answering_holders_lose_their_disks() {
     let (mut cluster, key, key_id, holders) = start_with_key(5);
     let [requester, first, second, silent @ ..] = holders;
     cluster.set_frame_hook(|_, _, frame| match frame.message {
-        Message::Catalog(_) => keymend_sim::Verdict::Drop,
-        _ => keymend_sim::Verdict::Deliver,
+        Message::Catalog(_) => Verdict::Drop,
+        _ => Verdict::Deliver,
     });
     cluster.replace_node(requester);
     silent.into_iter().for_each(|node_id| cluster.crash_node(node_id));
@@ -347,15 +387,15 @@ fn keys_with_three_responsive_helpers_are_repaired_although_a_fourth_hangs() {
     let (mut cluster, key_ids) = start_with_keys(5, 40, Limits::default());
     let shares = list_all_shares(&cluster, &key_ids);
     cluster.set_frame_hook(move |sender, _, frame| match &mut frame.message {
-        Message::Repair(RepairMessage::RangeResponse(_)) => keymend_sim::Verdict::Drop,
-        Message::Repair(_) if sender == hanging_helper => keymend_sim::Verdict::Drop,
+        Message::Repair(RepairMessage::RangeResponse(_)) => Verdict::Drop,
+        Message::Repair(_) if sender == hanging_helper => Verdict::Drop,
         Message::Repair(RepairMessage::Response { contribution, .. })
             if sender == refusing_helper =>
         {
             *contribution = None;
-            keymend_sim::Verdict::Deliver
+            Verdict::Deliver
         }
-        _ => keymend_sim::Verdict::Deliver,
+        _ => Verdict::Deliver,
     });
     cluster.replace_node(REQUESTER);
     cluster.wait_until("all keys are blocked", |cluster| {
