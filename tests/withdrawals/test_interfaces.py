@@ -1,7 +1,12 @@
 """`keymend sign`, `keymend approval`, `keymend cosigner serve` and the gateway's token routes."""
 
+import asyncio
 import base64
+import functools
 import json
+import os
+import resource
+import signal
 import ssl
 import subprocess
 import textwrap
@@ -21,11 +26,12 @@ from embit.psbt import PSBT
 from embit.transaction import SIGHASH, TransactionOutput
 from eth_account import Account
 from eth_account.messages import encode_defunct, encode_typed_data
+from local_cluster import TIMEOUT_S
 from processes import NAMESPACE
 from solders.system_program import transfer
 from solders.transaction import VersionedTransaction
 
-from keymend import ApprovalPendingError
+from keymend import ApprovalPendingError, AsyncClient
 
 RECIPIENT = chains.ETHEREUM_RECIPIENT
 ETHEREUM = {"chain": chains.ETHEREUM_CHAIN, "recipients": [RECIPIENT]}
@@ -529,3 +535,33 @@ def test_gateway_verifies_the_certificate_of_its_ethereum_node(custodian, tmp_pa
         message = call_node("other")["error"]["message"]
         assert ("certificate" in message, "api-key" in message) == (True, False), message
         server.shutdown()
+
+
+def test_burst_leaves_file_descriptors_to_its_program(custodian):
+    """The co-signer pauses, so that each request of the burst needs its own connection."""
+    rule = format_rule("ether", **ETHEREUM)
+    directory, limits = custodian.cluster.directory, resource.getrlimit(resource.RLIMIT_NOFILE)
+    descriptor_limit = 1024
+
+    async def sign_burst(cosigner):
+        paths = directory / "cluster.json", directory / "client.key"
+        async with AsyncClient.from_files(*paths, TIMEOUT_S, cosigner_urls=cosigner.url) as client:
+            fields = build_ethereum_transaction(value=1)
+            sign = functools.partial(
+                client.sign_ethereum_transaction, custodian.ecdsa_key.key_id, fields
+            )
+            await sign()
+            cosigner.process.send_signal(signal.SIGSTOP)
+            burst = asyncio.gather(*(sign() for _ in range(1100)))
+            await asyncio.sleep(2)
+            cosigner.process.send_signal(signal.SIGCONT)
+            await burst
+            return len(os.listdir("/proc/self/fd"))
+
+    with custodian.start_cosigner(rule) as cosigner:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, limits[1]))
+        try:
+            descriptor_count = asyncio.run(sign_burst(cosigner))
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert descriptor_count < descriptor_limit / 2

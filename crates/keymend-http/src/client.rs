@@ -5,7 +5,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use keymend_api::{LookupError, Resolver};
+use rustix::process::{Resource, getrlimit};
 use rustls::crypto::aws_lc_rs;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::sync::Semaphore;
@@ -41,9 +42,29 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Endpoint {
     uri: Uri,
-    client: Client<HttpsConnector<HttpConnector<HostResolver>>, Full<Bytes>>,
-    permits: Arc<Semaphore>,
+    connector: Connector,
+    /// The first request creates it, since a command raises its descriptor limit after it parses a URL.
+    pool: Arc<OnceLock<ConnectionPool>>,
     budget: Arc<BodyBudget>,
+}
+
+type Connector = HttpsConnector<HttpConnector<HostResolver>>;
+
+struct ConnectionPool {
+    client: Client<Connector, Full<Bytes>>,
+    permits: Semaphore,
+}
+
+impl ConnectionPool {
+    /// Returns a pool for at most a quarter of the process's file descriptors.
+    fn new(connector: Connector) -> Self {
+        let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let request_count = (descriptor_count / 4).min(MAX_REQUEST_COUNT as u64) as usize;
+        let client = (Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()))
+            .pool_max_idle_per_host(request_count)
+            .build(connector);
+        Self { client, permits: Semaphore::new(request_count) }
+    }
 }
 
 impl FromStr for Endpoint {
@@ -74,13 +95,10 @@ impl Endpoint {
         connector.set_keepalive(Some(KEEPALIVE_INTERVAL));
         connector.set_keepalive_interval(Some(KEEPALIVE_INTERVAL));
         connector.enforce_http(false);
-        let client = (Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()))
-            .pool_max_idle_per_host(MAX_REQUEST_COUNT)
-            .build((connector, config.with_no_client_auth()).into());
         Ok(Self {
             uri,
-            client,
-            permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
+            connector: (connector, config.with_no_client_auth()).into(),
+            pool: Arc::default(),
             budget: Arc::new(BodyBudget::new(2 * MAX_RESPONSE_BYTES)),
         })
     }
@@ -100,10 +118,11 @@ impl Endpoint {
         if let Some(authorization) = authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
+        let pool = self.pool.get_or_init(|| ConnectionPool::new(self.connector.clone()));
         let exchange = async {
-            let _permit = self.permits.acquire().await?;
+            let _permit = pool.permits.acquire().await?;
             let request = request.header(CONTENT_TYPE, "application/json").body(body.into())?;
-            let (head, body) = self.client.request(request).await?.into_parts();
+            let (head, body) = pool.client.request(request).await?.into_parts();
             let (body, _) = self.budget.read_body(body, MAX_RESPONSE_BYTES).await?;
             Ok::<_, Box<dyn Error + Send + Sync>>((head.status, body))
         };
