@@ -67,3 +67,11 @@ does not, because the child's later close would count as a foreign write.
 `AbandonedCreationErased` was optional, as one of the states that "fewer than 1 seed in 10,000" reach. It had 9 of 3,000 seeds. That suffices for a long run,
 but the 1,200 seeds of `cargo test` would miss it after 3% of all changes. An activity that lets only 1 or 2 holders commit a creation raises it to
 36 of 3,000, and to 149 of 12,000 new seeds in both ranges, of which none failed.
+
+## Parallel withdrawal tests
+
+`.ci/withdrawals` had become the longest step, with 14 minutes on 32 idle cores. Most of that is waiting, such as the 3 s after each start of a gateway.
+It now runs one pytest-xdist worker for each 8 cores, and none below that. Each worker has its own cluster. A test of the gateway has its own chain, co-signer and history, so any worker takes it.
+The other tests of a file share fixtures, and stay in one worker in their order. No limit, delay or workload changed.
+
+Four workers on 4 cores of a busy machine took 248 s. That run found a race in `test_changed_repetition_after_a_restart_replaces_a_refused_payment`, which read a balance before anvil had mined. It now waits for the receipt.
