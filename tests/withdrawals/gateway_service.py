@@ -12,7 +12,7 @@ import pytest
 import requests
 from chains import ETHER
 from custodian import Cosigner
-from faulty_node import FaultyNode, RestartableGateway, lose_request, lose_response
+from faulty_node import TOKEN, FaultyNode, RestartableGateway, lose_request, lose_response
 from local_cluster import TIMEOUT_S
 from processes import wait_until
 from web3 import Web3
@@ -40,6 +40,11 @@ class Service:
 
     def send_transaction(self, fields):
         return self.gateway.call_method("eth_sendTransaction", fields)
+
+    def send_batch(self, withdrawals):
+        calls = [{"id": 1, "method": "eth_sendTransaction", "params": [w]} for w in withdrawals]
+        url = f"{self.gateway.url}/ethereum"
+        return requests.post(url, json=calls, auth=("", TOKEN), timeout=2 * TIMEOUT_S).json()
 
     def expect_error(self, fields, code, name):
         """Return the error's data."""
@@ -79,11 +84,20 @@ class Service:
             path.unlink()
         self.gateway.start_process()
 
+    def restart_regularly(self):
+        self.gateway.process.terminate()
+        assert self.gateway.process.wait(TIMEOUT_S) == 0
+        self.gateway.start_process()
+
+    def open_history(self):
+        path = self.history_directory / "gateway-history.sqlite"
+        connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+        return contextlib.closing(connection)
+
     def wait_for_reports(self):
         """Wait until the history file marks each hash as reported, which follows the response."""
-        path = self.history_directory / "gateway-history.sqlite"
         query = "SELECT hash FROM transactions WHERE NOT is_reported"
-        with contextlib.closing(sqlite3.connect(path)) as connection:
+        with self.open_history() as connection:
             wait_until(lambda: not connection.execute(query).fetchall())
 
     def kill_during_send(self, fields):

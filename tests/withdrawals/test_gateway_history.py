@@ -16,10 +16,12 @@ import pytest
 import requests
 from chains import ETHER
 from faulty_node import INTERNAL_ERROR, TOKEN, RestartableGateway, lose_request
-from gateway_service import HIGH_FEES, LOOKUP, SEND
+from gateway_service import HIGH_FEES, LOOKUP, SEND, KnownIssueError
 from power_loss import install_sync_hook, set_sync_delay
 from processes import start_anvil, wait_until
 
+# How long a gateway waits for the report of another one.
+REPORT_TIMEOUT_S = 1
 FORMAT_2_SCHEMA = """
     CREATE TABLE nonces (
         account BLOB NOT NULL, nonce BLOB NOT NULL, hash BLOB NOT NULL,
@@ -36,15 +38,18 @@ def assert_next_payment_is_alone(service):
     assert service.chain.eth.get_transaction_count(service.sender, "pending") == 1
 
 
-def open_history(service):
-    path = service.history_directory / "gateway-history.sqlite"
-    return contextlib.closing(sqlite3.connect(path, isolation_level=None, check_same_thread=False))
-
-
 def count_unreported_rows(service):
     query = "SELECT count(*) FROM transactions WHERE NOT is_reported"
-    with open_history(service) as connection:
+    with service.open_history() as connection:
         return connection.execute(query).fetchone()[0]
+
+
+def lose_reports(service):
+    """Restart the gateway with the history that a kill before its responses leaves."""
+    service.wait_for_reports()
+    with service.open_history() as connection:
+        connection.execute("UPDATE transactions SET is_reported = FALSE")
+    service.restart_gateway(keeps_history=True)
 
 
 def build_unfunded_withdrawal(service):
@@ -173,7 +178,7 @@ def test_regular_stop_stores_the_report_of_its_last_response(service):
 
 
 def test_regular_stop_answers_a_refusal_while_the_history_is_locked(service):
-    with open_history(service) as connection:
+    with service.open_history() as connection:
 
         def lock_and_stop(forward_call):
             connection.execute("BEGIN IMMEDIATE")
@@ -189,10 +194,7 @@ def test_lost_report_lets_no_contender_replace_a_pending_payment(service):
     withdrawal = service.build_withdrawal()
     transaction_hash = service.send_transaction(withdrawal)["result"]
     signed = service.chain.eth.get_raw_transaction(transaction_hash)
-    service.wait_for_reports()
-    with open_history(service) as connection:
-        connection.execute("UPDATE transactions SET is_reported = FALSE")
-    service.restart_gateway(keeps_history=True)
+    lose_reports(service)
     service.chain.provider.make_request("anvil_dropAllTransactions", [])
     service.node.faults[SEND] = lose_request
     data = service.expect_error(service.build_withdrawal(**HIGH_FEES), -32002, "outcome_unknown")
@@ -208,7 +210,7 @@ def test_gateway_that_shares_the_file_sees_a_late_report(service):
     other.start_process()
     assert "result" in other.call_method("eth_sendTransaction", service.build_withdrawal())
     service.wait_for_reports()
-    with open_history(service) as connection:
+    with service.open_history() as connection:
 
         def lock_history(forward_call):
             connection.execute("BEGIN IMMEDIATE")
@@ -225,6 +227,30 @@ def test_gateway_that_shares_the_file_sees_a_late_report(service):
         assert "result" in other.call_method("eth_sendTransaction", withdrawal)
     service.chain.provider.make_request("evm_mine", [])
     assert service.chain.eth.get_balance(withdrawal["to"]) == 2 * ETHER
+
+
+def test_gateway_waits_for_a_missing_report(service):
+    withdrawal = service.build_withdrawal()
+    transaction_hash = service.send_transaction(withdrawal)["result"]
+    lose_reports(service)
+    # This call takes the start delay.
+    assert "result" in service.send_transaction(service.build_withdrawal())
+    start = time.monotonic()
+    data = service.expect_error(withdrawal, -32000, "nonce_used")
+    assert time.monotonic() - start >= REPORT_TIMEOUT_S
+    assert data["equal_transaction_id"] == transaction_hash
+
+
+def test_repeated_batch_waits_once_for_its_missing_reports(service):
+    withdrawal, call_count = service.build_withdrawal(), 30
+    hashes = {answer["result"] for answer in service.send_batch([withdrawal] * call_count)}
+    lose_reports(service)
+    start = time.monotonic()
+    answers = service.send_batch([withdrawal] * call_count)
+    assert time.monotonic() - start < call_count * REPORT_TIMEOUT_S
+    assert {answer["error"]["data"]["equal_transaction_id"] for answer in answers} == hashes
+    service.chain.provider.make_request("evm_mine", [])
+    assert service.chain.eth.get_balance(withdrawal["to"]) == call_count * ETHER
 
 
 def test_slow_genesis_block_stops_no_payment(service):
@@ -299,6 +325,38 @@ def test_history_of_another_genesis_block_contests_no_nonce(service):
         service.restart_gateway(keeps_history=True)
         service.stop_mining()
         assert_next_payment_is_alone(service)
+
+
+def test_unreadable_genesis_block_keeps_the_rows_of_another_chain_apart(service):
+    service.withdraw_with_retries(service.build_withdrawal())
+    with start_anvil() as service.chain:
+        service.node.chain_url = service.chain.provider.endpoint_uri
+        service.node.handlers["eth_getBlockByNumber"] = lambda call, forward_call: (
+            429 if call["params"][0] == "0x0" else forward_call()
+        )
+        service.restart_gateway(keeps_history=True)
+        # The refusal leaves no row of its own.
+        service.expect_error(build_unfunded_withdrawal(service), -32000, "node_refused")
+        service.node.handlers.clear()
+        service.restart_gateway(keeps_history=True)
+        service.stop_mining()
+        assert_next_payment_is_alone(service)
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+@pytest.mark.parametrize("service", [5], indirect=True)
+def test_payment_after_a_reset_with_one_genesis_block_needs_no_block(service):
+    snapshot_id = service.chain.provider.make_request("evm_snapshot", [])["result"]
+    transaction_hash = service.withdraw_with_retries(service.build_withdrawal())
+    service.chain.eth.wait_for_transaction_receipt(transaction_hash)
+    assert service.chain.provider.make_request("evm_revert", [snapshot_id])["result"]
+    service.stop_mining()
+    service.restart_gateway(keeps_history=True)
+    answer = service.send_transaction(service.build_withdrawal())
+    if "result" not in answer:
+        assert answer["error"]["data"]["code"] == "outcome_unknown"
+        assert service.chain.eth.get_transaction_count(service.sender, "pending") == 1
+        raise KnownIssueError("the payment from before the reset contests nonce 0")
 
 
 def test_resets_with_one_genesis_block_do_not_block_the_account(service):
@@ -395,7 +453,7 @@ def test_changed_repetition_after_a_restart_replaces_a_refused_payment(service):
     data = service.expect_error(build_unfunded_withdrawal(service), -32000, "node_refused")
     service.restart_gateway()
     withdrawal = data["transaction"] | {"value": hex(1)}
-    assert "result" in service.send_transaction(withdrawal)
+    service.chain.eth.wait_for_transaction_receipt(service.send_transaction(withdrawal)["result"])
     assert service.chain.eth.get_balance(service.chain.to_checksum_address(withdrawal["to"])) == 1
 
 

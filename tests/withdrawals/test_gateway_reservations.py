@@ -8,6 +8,7 @@ import time
 import pytest
 from chains import ETHER
 from gateway_service import HIGH_FEES, LOOKUP, SEND
+from local_cluster import TIMEOUT_S
 
 
 def send_and_disconnect(service, fields, fault):
@@ -115,7 +116,13 @@ def test_regular_stop_answers_a_payment_while_the_history_is_locked(service):
             return forward_call()
 
         service.node.faults[SEND] = lock_and_stop
-        service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+        transaction_hash = service.send_transaction(withdrawal)["result"]
+        service.assert_paid_once([withdrawal], [transaction_hash])
+        assert service.gateway.process.wait(TIMEOUT_S) == 0
+    # The file lacks the report, so the successor must not pay an equal call.
+    service.gateway.start_process()
+    data = service.expect_error(withdrawal, -32000, "nonce_used")
+    assert data["equal_transaction_id"] == transaction_hash
 
 
 def test_refused_repetition_after_a_restart_blocks_no_payment(service):

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import requests
 from chains import ETHER
-from faulty_node import INTERNAL_ERROR, TOKEN, lose_request, lose_response
+from faulty_node import INTERNAL_ERROR, TOKEN, FaultyNode, lose_request, lose_response
 from gateway_service import HIGH_FEES, LOOKUP, SEND, KnownIssueError
 from local_cluster import TIMEOUT_S
 from processes import wait_until
@@ -580,3 +580,56 @@ def test_equal_withdrawals_without_a_fault_are_all_paid(service):
         url = f"{service.gateway.url}/ethereum"
     service.chain.provider.make_request("evm_mine", [])
     assert service.chain.eth.get_balance(withdrawal["to"]) == 40 * ETHER
+
+
+def test_regular_stop_directly_after_a_response_refuses_no_equal_withdrawal(service):
+    withdrawal = service.build_withdrawal()
+    service.chain.eth.send_raw_transaction(service.kill_during_send(withdrawal))
+    service.expect_error(withdrawal, -32000, "nonce_used")
+    for _ in range(2):
+        service.restart_regularly()
+        answers = service.send_batch([withdrawal] * 20)
+        assert all("result" in answer for answer in answers), answers
+    service.chain.provider.make_request("evm_mine", [])
+    assert service.chain.eth.get_balance(withdrawal["to"]) == 41 * ETHER
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_kill_directly_after_a_response_refuses_no_equal_withdrawal(service):
+    """A lock on the history file keeps the write of the report behind the kill."""
+    withdrawal = service.build_withdrawal()
+    with service.open_history() as connection:
+        service.node.faults[SEND] = lambda forward_call: (
+            connection.execute("BEGIN IMMEDIATE") and forward_call()
+        )
+        first_hash = service.send_transaction(withdrawal)["result"]
+        service.gateway.process.kill()
+        service.gateway.process.wait()
+    service.gateway.start_process()
+    answer = first_answer = service.send_transaction(withdrawal)
+    if "error" in answer:
+        assert answer["error"]["data"]["equal_transaction_id"] == first_hash
+        answer = service.send_transaction(withdrawal)
+    service.chain.eth.wait_for_transaction_receipt(answer["result"])
+    assert service.chain.eth.get_balance(withdrawal["to"]) == 2 * ETHER
+    if "error" in first_answer:
+        raise KnownIssueError("the second withdrawal got nonce_used with the hash of the first")
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_new_call_after_a_lost_response_with_a_hash_pays_once(service):
+    service.stop_mining()
+    withdrawal = service.build_withdrawal()
+    url = service.gateway.url.replace("//", f"//wallet:{TOKEN}@") + "/ethereum"
+    proxy = FaultyNode(url, faults={"eth_sendTransaction": lose_response})
+    call = {"id": 1, "method": "eth_sendTransaction", "params": [withdrawal]}
+    with proxy.serve_calls() as proxy_url, pytest.raises(requests.ConnectionError):
+        requests.post(proxy_url, json=call, timeout=2 * TIMEOUT_S)
+    assert service.chain.eth.get_transaction_count(service.sender, "pending") == 1
+    assert service.chain.eth.get_balance(withdrawal["to"]) == 0
+    service.send_transaction(withdrawal)
+    service.chain.provider.make_request("evm_mine", [])
+    balance = service.chain.eth.get_balance(withdrawal["to"])
+    if balance == 2 * ETHER:
+        raise KnownIssueError("the withdrawal is paid twice")
+    assert balance == ETHER

@@ -81,10 +81,12 @@ fn write_entries(connection: &Connection, reference: &EntryReference) -> Result<
     }
     for Entry { hash, payment, is_reported, .. } in entries {
         let payment = Payment { signed: Bytes::new(), ..payment };
+        // Without a genesis hash, the history also has the rows of other chains. They keep theirs.
+        let keeps_genesis_hash = account_id.genesis_hash.is_none() && hash != reference.hash;
         (connection.prepare_cached(
             "INSERT INTO transactions VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT DO UPDATE
              SET is_reported = max(is_reported, ?4), effect_hash = ?5, payment = ?6,
-             genesis_hash = iif(genesis_hash = ?7, ?7, NULL)",
+             genesis_hash = iif(?8 OR genesis_hash = ?7, genesis_hash, NULL)",
         )?)
         .execute(params![
             account,
@@ -93,7 +95,8 @@ fn write_entries(connection: &Connection, reference: &EntryReference) -> Result<
             is_reported,
             payment.effect_hash.0,
             encode_value(&payment),
-            account_id.genesis_hash
+            account_id.genesis_hash,
+            keeps_genesis_hash
         ])?;
     }
     // The lower bound keeps the rows if a caller gives a far too high nonce.

@@ -114,7 +114,7 @@ impl EthereumRpc {
             permits: Semaphore::new(MAX_FORWARDED_COUNT),
             result_bytes: AtomicUsize::new(0),
         };
-        let response = PendingResponse::default();
+        let response = PendingResponse::new();
         let answer_call = async |mut call: Value| {
             let params = call.get_mut("params").map(Value::take).filter(|params| !params.is_null());
             let params = params.unwrap_or(json!([]));

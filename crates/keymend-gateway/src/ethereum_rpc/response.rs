@@ -1,18 +1,28 @@
 //! What the response to one HTTP request tells its caller about payments.
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::history_file::{EntryReference, HistoryFile};
 
 /// Dropping it before [`Self::commit_response`] records that the caller has disconnected.
-#[derive(Default)]
 pub(super) struct PendingResponse {
+    /// When the gateway had read the request.
+    pub(super) requested_at: Instant,
     transmissions: Mutex<Vec<EntryReference>>,
     /// The transactions that the response names as the payments of its calls.
     reports: Mutex<Vec<EntryReference>>,
 }
 
 impl PendingResponse {
+    pub(super) fn new() -> Self {
+        Self {
+            requested_at: Instant::now(),
+            transmissions: Mutex::default(),
+            reports: Mutex::default(),
+        }
+    }
+
     pub(super) fn add_transmission(&self, reference: EntryReference) {
         self.transmissions.lock().push(reference);
     }

@@ -145,8 +145,10 @@ impl Chain {
                 Some(NodeEntry { entry, .. }) => entry.hash,
                 None => last.hash,
             };
+            // A response that this caller has received precedes its request.
+            let deadline = response.requested_at + REPORT_TIMEOUT;
             if entries.iter().any(|entry| entry.hash == hash && entry.is_from_file)
-                && self.wait_for_report(nonce, hash).await?
+                && self.wait_for_report(nonce, hash, deadline).await?
             {
                 continue;
             }
@@ -157,9 +159,8 @@ impl Chain {
         Ok(())
     }
 
-    /// Returns whether the file marks `hash` as reported within [`REPORT_TIMEOUT`].
-    async fn wait_for_report(&self, nonce: u64, hash: B256) -> Result<bool> {
-        let deadline = Instant::now() + REPORT_TIMEOUT;
+    /// Returns whether the file marks `hash` as reported by `deadline`. It reads at least once.
+    async fn wait_for_report(&self, nonce: u64, hash: B256, deadline: Instant) -> Result<bool> {
         loop {
             let entries = self.file.read_entries(self.account_id, nonce).await;
             let entries = entries.map_err(|error| describe_file_error("read", &error))?;
