@@ -123,7 +123,8 @@ pub fn parse_table<T>(
                 };
             if let Some(index) = record.iter().position(continues_as_row) {
                 bail!(
-                    "the quoted value in column {} contains further rows; close its quote",
+                    "the quoted value in column {} contains further rows; close its quote, or \
+                     remove its line breaks",
                     index + 1
                 );
             }
