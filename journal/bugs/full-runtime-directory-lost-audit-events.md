@@ -12,6 +12,4 @@ That covered only `ENOSPC` at first; [any error counts now](unwritable-runtime-d
 
 **Cost.** With a small runtime directory, signing survives a shorter stall.
 
-**Limit.** The outputs that already wait when the spill fails still leave.
-
 **Tests.** `queue_is_full_while_the_directory_has_no_space_for_an_unsynced_batch`.

@@ -39,4 +39,13 @@ The [corrections of this fix](event-ring-missed-events.md) have a later measurem
 The events of repairs, and the `dealt` of a node that then stores nothing, keep their window of about 400 ms. A helper must contribute with both volumes full or stalled (R10), so it can wait for neither.
 A write ahead of `repaired_range` would add a sync to every commit of a rebuild.
 
+**Why those limits stay.** An event survives a power loss only if some write of it has finished before its effect.
+
+| Case | The writes that remain | Why none serves |
+|---|---|---|
+| A repair | The log, or a ring in the data directory | The helper would wait for a volume, which R10 forbids. A wait with a timeout delays each repair beside a stall, and still loses its event. A copy on a peer needs a new message |
+| No ring can be written | The log, or the share file's batch | The log can be stalled too, and an erasure or a freeze must go ahead. The batch needs a new kind of record |
+| Before the finalization | The same | The rings are part of directory format 6. After a rollback, 0.2.0-alpha.4 would neither log nor remove them |
+
 **Tests.** `confirmed_key_keeps_its_events_after_a_power_loss`, which stalls all audit volumes, and `ring_keeps_an_event_until_the_batch_after_its_write_is_synced`.
+The expected failures are `repair_keeps_its_events_after_a_power_loss` and `key_keeps_its_events_after_a_power_loss_without_a_ring_in_the_data_directory`.

@@ -7,8 +7,8 @@
 **Cause.** The start read an absent ring as empty, and created a new one.
 
 **Fix.** If the last checkpoint has `is_final: false` and there is no ring, the start warns, and its `restart` line has `is_ring_missing`. Only directory format 6 has such checkpoints.
-The query counts the time between the adjacent checkpoints as missing, unless another directory has that ring.
+The query counts the time between the adjacent checkpoints as missing. [Two later fixes](audit-query-trusted-uneven-copies.md) cover a log that is older than its ring, and other copies.
 
-**Cost.** After 3 such starts, a query needs `--since`, `--until` or the original directories, even if the rings had no event that the logs lack.
+**Cost.** After 3 such starts, a query needs `--since` or `--until`, even if the rings had no event that the logs lack.
 
 **Tests.** `query_reports_three_copies_without_their_rings_or_ends`, which had expected exit code 0 after such a start.

@@ -63,14 +63,15 @@ impl LogCoverage {
         (!is_complete).then_some(MissingPeriod { start_ms: Some(time_ms), end_ms: None })
     }
 
-    /// Returns the periods of the rings of `signer` that a start lacked, and that no directory has.
+    /// Returns the periods of the rings of `signer` that a start lacked. Another directory's ring does
+    /// not end one, because it can be an earlier copy.
     fn list_missing_rings(&self, signer: PublicKey) -> impl Iterator<Item = MissingPeriod> {
-        (self.missing_rings.range((signer, 0)..=(signer, u64::MAX)))
-            .filter(|(checkpoint, _)| self.complete_ends.get(checkpoint) != Some(&true))
-            .map(|(&(_, start_ms), &end_ms)| MissingPeriod {
+        (self.missing_rings.range((signer, 0)..=(signer, u64::MAX))).map(
+            |(&(_, start_ms), &end_ms)| MissingPeriod {
                 start_ms: Some(start_ms),
                 end_ms: Some(end_ms),
-            })
+            },
+        )
     }
 
     /// Returns the last checkpoint before each absent successor of a compressed file.

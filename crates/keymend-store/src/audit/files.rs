@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
-use std::io::{self, BufRead, BufReader, ErrorKind, Read};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use super::ring::BLOCK_BYTES;
 use crate::StoreError;
 use crate::error::IoContext;
 use crate::file::{
-    create_private_directory, list_directory, remove_file_if_present, sync_parent_directory,
-    write_atomically,
+    create_atomically_with, create_private_directory, list_directory, remove_file_if_present,
+    sync_parent_directory, write_atomically,
 };
 
 const COMPRESSED_EXTENSION: &str = "zst";
@@ -173,6 +174,37 @@ impl AuditFile {
             // The compressed form takes other blocks, and less space.
             Err(_) => self.compress(),
         }
+    }
+
+    /// Replaces a plain form that has unreadable blocks with a copy, and returns whether it did. Each
+    /// such block becomes a malformed line, which readers report. [`Self::preserve_content`] keeps the
+    /// original.
+    pub(super) fn replace_unreadable_blocks(&self, time_ms: u64) -> Result<bool, StoreError> {
+        let Ok(original) = File::open(&self.plain_path) else { return Ok(false) };
+        let length = original.metadata().add_context("inspect", &self.plain_path)?.len();
+        let read_blocks = || {
+            let (mut content, mut is_damaged) = (vec![0; length as usize], false);
+            for (offset, block) in (0..).step_by(BLOCK_BYTES).zip(content.chunks_mut(BLOCK_BYTES)) {
+                if original.read_exact_at(block, offset).is_err() {
+                    // Without the terminator, the last block would count as a torn line.
+                    block.fill(0);
+                    block[block.len() - 1] = b'\n';
+                    is_damaged = true;
+                }
+            }
+            is_damaged.then_some(content)
+        };
+        let Some(content) = read_blocks() else { return Ok(false) };
+        create_atomically_with(&self.plain_path, |file| {
+            file.write_all(&content)?;
+            file.sync_all()?;
+            // The volume works now, so an error that repeats is one of the file.
+            if read_blocks().as_ref() != Some(&content) {
+                return Err(io::Error::other("its read errors are intermittent"));
+            }
+            self.preserve_content(time_ms)
+        })?;
+        Ok(true)
     }
 
     /// Removes both forms.

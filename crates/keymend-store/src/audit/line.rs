@@ -34,7 +34,8 @@ pub(super) struct StartBody {
 pub(super) struct RestartBody {
     pub(super) unsigned_line_count: u64,
     pub(super) discarded_byte_count: u64,
-    /// Whether the directory had neither a final checkpoint nor the ring of the previous process.
+    /// Whether the directory had neither a final checkpoint nor the ring of the previous process, or
+    /// lacked lines which that ring shows to be synced.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_ring_missing: bool,
 }

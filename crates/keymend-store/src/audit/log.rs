@@ -48,6 +48,7 @@ pub struct AuditLog {
     directory_lock: DirectoryLock,
     /// The file that has last changed under this process.
     changed_path: Option<PathBuf>,
+    replaced_path: Option<PathBuf>,
 }
 
 /// The rotation and retention limits.
@@ -74,7 +75,7 @@ pub struct RingReplay {
     pub event_count: usize,
     /// The new path of a ring that could not be read completely, and the error.
     pub unreadable_ring: Option<(PathBuf, StoreError)>,
-    /// Whether the earlier process had a ring that the directory lacks.
+    /// Whether the earlier process had a ring, or synced lines, that the directory lacks.
     pub is_ring_missing: bool,
 }
 
@@ -112,8 +113,14 @@ impl AuditLog {
         // D1: zeros can be misread lines.
         unfinished_files.iter().try_for_each(|file| file.set_aside(get_time_ms()))?;
         let is_resumed = !files.is_empty();
+        let mut replaced_path = None;
         let (current_file, is_ring_missing) = match files.pop() {
-            Some(newest_file) => OpenFile::resume(&directory, newest_file)?,
+            Some(newest_file) => {
+                if newest_file.replace_unreadable_blocks(get_time_ms())? {
+                    replaced_path = Some(newest_file.get_path());
+                }
+                OpenFile::resume(&directory, newest_file)?
+            }
             None => (OpenFile::create(&directory, ChainHead::default())?, false),
         };
         if let Some(max_file_count) = options.max_file_count
@@ -143,6 +150,7 @@ impl AuditLog {
             last_checkpoint: None,
             directory_lock,
             changed_path: None,
+            replaced_path,
         })
     }
 
@@ -302,6 +310,11 @@ impl AuditLog {
     /// Returns whether an earlier process has written to this log.
     pub fn is_resumed(&self) -> bool {
         self.is_resumed
+    }
+
+    /// Returns the file that [`Self::open`] has replaced, because it had unreadable blocks.
+    pub fn get_replaced_path(&self) -> Option<&Path> {
+        self.replaced_path.as_deref()
     }
 
     /// Returns whether a rotation needs a further sync to finish.

@@ -10,9 +10,9 @@ use super::AuditFile;
 use super::file_copy::FileCopy;
 use super::line::{
     CHECKPOINT_KIND, ChainHead, CheckpointBody, Line, RESTART_KIND, RestartBody, START_KIND,
-    StartBody, encode_body, trim_line,
+    StartBody, encode_body, split_event_time, trim_line,
 };
-use super::ring::get_ring_path;
+use super::ring::{get_ring_path, read_ring};
 use super::sync_job::FileSync;
 use crate::error::IoContext;
 use crate::file::{
@@ -81,8 +81,13 @@ impl OpenFile {
         };
         let is_final = (lines.clone().find(|line| line.kind == CHECKPOINT_KIND))
             .and_then(|line| serde_json::from_str::<CheckpointBody>(line.body).ok()?.is_final);
+        let ring_path = get_ring_path(directory);
+        // A rotation starts the file with a checkpoint, whose time follows those of the earlier files.
+        let is_ring_newer = read_ring(&ring_path).logged_time_ms.is_some_and(|logged_time_ms| {
+            lines.clone().filter_map(parse_time).all(|time_ms| time_ms < logged_time_ms)
+        });
         let body = RestartBody {
-            is_ring_missing: is_final == Some(false) && !get_ring_path(directory).exists(),
+            is_ring_missing: is_ring_newer || (is_final == Some(false) && !ring_path.exists()),
             unsigned_line_count: lines.take_while(|line| line.kind != CHECKPOINT_KIND).count()
                 as u64,
             discarded_byte_count: (content.len() - length) as u64,
@@ -216,6 +221,11 @@ impl OpenFile {
             None => {}
         }
     }
+}
+
+/// Returns the time of an event or a checkpoint.
+fn parse_time(line: Line<'_>) -> Option<u64> {
+    Some(split_event_time(line.body)?.0)
 }
 
 fn encode_start_line(head: &mut ChainHead) -> Vec<u8> {

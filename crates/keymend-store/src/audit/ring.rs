@@ -23,7 +23,7 @@ const MAGIC: &[u8; 8] = b"kmring\0\x01";
 /// The magic number, the SHA-256 of the rest of the record, and 3 integers of 8 bytes.
 const HEADER_BYTES: usize = 64;
 const CHECKSUM_END: usize = 40;
-const BLOCK_BYTES: usize = 4096;
+pub(super) const BLOCK_BYTES: usize = 4096;
 /// The file grows, and is reused, in units of this size.
 const SEGMENT_BYTES: usize = 256 << 10;
 /// The limit of the file's size.

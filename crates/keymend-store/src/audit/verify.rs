@@ -144,7 +144,8 @@ pub enum LogEntry<'a, S> {
     Checkpoint(S, u64, u64),
     /// Another process continues the log.
     Restart,
-    /// That process found no ring, so the events after the previous checkpoint can be incomplete.
+    /// That process found no ring, or one that was newer than the log. So the events after the previous
+    /// checkpoint can be incomplete.
     MissingRing,
     /// The start of the first file, or of the first after an error. Nothing before it was verified.
     Start(ChainHead),

@@ -22,7 +22,9 @@ const SCHEME_NAMES: [&str; 3] = ["ed25519", "bip340", "ecdsa-secp256k1"];
 /// While `sync-fails` exists, each sync fails; during a stall, only the first of each process.
 /// While `sync-lags` exists, each sync takes 300 ms more. `NAME-stalls` spares a node whose `IS_SPARED` is 1.
 /// `fsync-N.jsonl` gets the synced length of each `audit-N.jsonl`. A write of the ring is also a sync.
-/// Each read of the second block of `bad-block.audit-ring` fails.
+/// Each read of the second block of `bad-block.audit-ring` fails. While `copy-fails` exists, so does each
+/// write of a spill file or of a ring in a data directory. Each read of a file with the sticky bit fails
+/// if it includes the second block. If the file is also executable, only the first such read fails.
 const VOLUME_LIBRARY_SOURCE: &str = r#"
 #include <errno.h>
 #include <fcntl.h>
@@ -50,14 +52,34 @@ static int observe_call(int file, const char *name, char *target) {
     if (access(strcat(path, "-lags"), F_OK) == 0) usleep(300000);
     return 1;
 }
+static int is_copy_failing(int file) {
+    char path[4096], target[4096] = {0};
+    sprintf(path, "%s/copy-fails", getenv("DIRECTORY"));
+    if (access(path, F_OK)) return 0;
+    sprintf(path, "/proc/self/fd/%d", file);
+    return readlink(path, target, 4000) > 0 && (strstr(target, "/keymend-audit-") || strstr(target, "/events-"));
+}
+ssize_t write(int file, const void *bytes, size_t length) {
+    return is_copy_failing(file) ? (errno = EIO, -1) : syscall(SYS_write, file, bytes, length);
+}
 ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
     char target[4096] = {0};
+    if (is_copy_failing(file)) return errno = EIO, -1;
     if (observe_call(file, "write", target)) usleep(1000 * atoi(getenv("DELAY_MS")));
     if (strstr(target, "/.ring") && (observe_call(file, "sync", target) < 0 || usleep(10000))) return -1;
     return syscall(SYS_pwrite64, file, bytes, length, offset);
 }
+static int has_bad_block(int file, size_t length, off_t offset) {
+    struct stat status;
+    if (fstat(file, &status) || !(status.st_mode & S_ISVTX) || offset >= 8192 || offset + length <= 4096) return 0;
+    return !(status.st_mode & S_IXUSR) || !fchmod(file, 0600);
+}
+ssize_t read(int file, void *bytes, size_t length) {
+    return has_bad_block(file, length, lseek(file, 0, SEEK_CUR)) ? (errno = EIO, -1) : syscall(SYS_read, file, bytes, length);
+}
 ssize_t pread64(int file, void *bytes, size_t length, off_t offset) {
     char path[32], target[4096] = {0};
+    if (has_bad_block(file, length, offset)) return errno = EIO, -1;
     sprintf(path, "/proc/self/fd/%d", file);
     if (offset == 4096 && readlink(path, target, 4000) > 0 && strstr(target, "/bad-block.")) return errno = EIO, -1;
     return syscall(SYS_pread64, file, bytes, length, offset);
@@ -615,9 +637,124 @@ async fn start_logs_the_readable_events_of_a_ring_in_the_data_directory() {
     assert!(paths[0].exists());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn node_signs_after_a_start_with_an_unreadable_newest_file() {
+    let workspace = Workspace::new();
+    let (cluster, client) = start_slow_cluster(&workspace, "").await;
+    let arguments = create_key(&workspace, "ed25519");
+    cluster.kill_all_nodes();
+    for node_id in cluster.get_node_ids() {
+        // Each read of a directory fails, also for root.
+        let path = list_files(&workspace, node_id.0).pop().unwrap().get_path().to_owned();
+        fs::remove_file(&path).unwrap();
+        fs::create_dir(&path).unwrap();
+        // Some file systems give an empty directory the length 0.
+        fs::write(path.join("entry"), "").unwrap();
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    let request_id = RequestId(rand::random());
+    client.sign_with_id(request_id, arguments).await.unwrap();
+    let (rows, message) = workspace.run_with_code(4, "audit query --logs .");
+    assert!(rows.contains(&request_id.to_string()) && message.contains("malformed line"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn start_keeps_the_readable_lines_of_the_newest_file_and_its_original() {
+    use std::os::unix::fs::PermissionsExt;
+    let workspace = Workspace::new();
+    let (cluster, _) = start_slow_cluster(&workspace, "").await;
+    let arguments = create_key(&workspace, "ed25519");
+    let [path, intact_path] = [1, 2].map(|node_id| list_files(&workspace, node_id)[0].get_path());
+    while [&path, &intact_path].iter().any(|path| fs::metadata(path).unwrap().len() < 3 * 4096) {
+        // Each holder logs a refresh, whichever nodes sign.
+        workspace.run_command(&format!("key refresh {}", arguments.key_id));
+    }
+    crate::audit_device::stop_nodes(&cluster, rustix::process::Signal::INT).await;
+    let original = fs::read(&path).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o1600)).unwrap();
+    fs::set_permissions(&intact_path, fs::Permissions::from_mode(0o1700)).unwrap();
+    crate::audit_device::start_nodes(&cluster).await;
+    wait_until("the log continues", || fs::read(&path).unwrap().len() > original.len());
+    let content = fs::read(&path).unwrap();
+    assert!(content[..4096] == original[..4096] && content[8192..].starts_with(&original[8192..]));
+    let script = "cat node-1/data/audit/*.changed-*";
+    assert!(crate::reseal::run_shell(&workspace, script).as_bytes() == original.trim_ascii());
+    workspace.expect_error(4, "audit query --logs .", "malformed line");
+
+    // One failed read causes no replacement.
+    wait_until("node 2 has read its file", || {
+        fs::metadata(&intact_path).unwrap().permissions().mode() & 0o1000 == 0
+    });
+    crate::audit_device::stop_nodes(&cluster, rustix::process::Signal::INT).await;
+    workspace.run_command("audit verify node-2/data/audit --node 2");
+}
+
+/// The spill files fail from the start of the stall, or only after the nodes have detected it.
+async fn check_stall_without_spill_files(scheme: &str, is_stall_detected: bool) {
+    let workspace = Workspace::new();
+    let (cluster, client) = start_slow_cluster(&workspace, "").await;
+    let arguments = create_key(&workspace, scheme);
+    workspace.write_file("write-stalls", "");
+    if is_stall_detected {
+        client.sign_with_id(RequestId(rand::random()), arguments.clone()).await.unwrap();
+        wait_for_message(&workspace, "faults={AuditStalled}");
+    }
+    workspace.write_file("copy-fails", "");
+    let request_id = RequestId(rand::random());
+    let result = client.sign_with_id(request_id, arguments).await;
+    cluster.kill_all_nodes();
+    let copy_count =
+        count_logs(&workspace, request_id, Crash::Kill) + count_spill_files(&workspace, request_id);
+    assert!(result.is_err() || copy_count > 0, "a kill loses the event of a {scheme} signature");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stall_with_an_unusable_runtime_directory_loses_no_signature() {
+    check_stall_without_spill_files("ed25519", false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn runtime_directory_that_fails_during_a_stall_loses_no_signature() {
+    for scheme in ["ed25519", "ecdsa-secp256k1"] {
+        check_stall_without_spill_files(scheme, true).await;
+    }
+}
+
 /// The open bugs of `docs/known-issues.md`. Each test expects its failure.
 mod known_issues {
     use super::*;
+
+    /// Counts the nodes that would have an event with `pattern` after a power loss.
+    fn count_durable_logs(workspace: &Workspace, pattern: &str) -> usize {
+        let has_durable_event = |node_id: &u32| {
+            let paths = list_named_rings(&workspace.get_path(&format!("node-{node_id}/data")));
+            let events = paths.unwrap().into_iter().flat_map(|path| read_ring(&path).events);
+            let texts = list_files(workspace, *node_id).into_iter().map(|file| {
+                let marker_name = format!("fsync-{:020}.jsonl", file.first_sequence);
+                let marker = fs::metadata(file.get_path().with_file_name(marker_name)).unwrap();
+                io::read_to_string(io::Read::take(file.open_reader().unwrap(), marker.len()))
+                    .unwrap()
+            });
+            events.chain(texts).any(|text| text.contains(pattern))
+        };
+        (1..=5).filter(has_durable_event).count()
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(
+        expected = "known issue: without a ring, a power loss loses the events of a key"
+    )]
+    async fn key_keeps_its_events_after_a_power_loss_without_a_ring_in_the_data_directory() {
+        let workspace = Workspace::new();
+        let (_cluster, _) = start_slow_cluster(&workspace, "").await;
+        workspace.write_file("sync-stalls", "");
+        workspace.write_file("copy-fails", "");
+        create_key(&workspace, "ed25519");
+        assert!(
+            count_durable_logs(&workspace, "version_settled") >= 3,
+            "known issue: without a ring, a power loss loses the events of a key"
+        );
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     #[should_panic(expected = "known issue: a power loss loses the events of a repair")]
@@ -634,39 +771,10 @@ mod known_issues {
         wait_until("3 helpers have written their events", || {
             count_matching_logs(&workspace, &["contributed"]) >= 3
         });
-        let has_durable_event = |node_id: &u32| {
-            let paths = list_named_rings(&workspace.get_path(&format!("node-{node_id}/data")));
-            let events = paths.unwrap().into_iter().flat_map(|path| read_ring(&path).events);
-            let texts = list_files(&workspace, *node_id).into_iter().map(|file| {
-                let marker_name = format!("fsync-{:020}.jsonl", file.first_sequence);
-                let marker = fs::metadata(file.get_path().with_file_name(marker_name)).unwrap();
-                io::read_to_string(io::Read::take(file.open_reader().unwrap(), marker.len()))
-                    .unwrap()
-            });
-            events.chain(texts).any(|text| text.contains("contributed"))
-        };
         assert!(
-            (2..=5).filter(has_durable_event).count() >= 3,
+            count_durable_logs(&workspace, "contributed") >= 3,
             "known issue: a power loss loses the events of a repair"
         );
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: an unreadable newest log file stops signing")]
-    async fn node_signs_after_a_start_with_an_unreadable_newest_file() {
-        let workspace = Workspace::new();
-        let (cluster, client) = start_slow_cluster(&workspace, "").await;
-        let arguments = create_key(&workspace, "ed25519");
-        cluster.kill_all_nodes();
-        for node_id in cluster.get_node_ids() {
-            // Each read of a directory fails, also for root.
-            let path = list_files(&workspace, node_id.0).pop().unwrap().get_path().to_owned();
-            fs::remove_file(&path).unwrap();
-            fs::create_dir(path).unwrap();
-            cluster.restart_node(node_id).await.unwrap();
-        }
-        let result = client.sign_with_id(RequestId(rand::random()), arguments).await;
-        assert!(result.is_ok(), "known issue: an unreadable newest log file stops signing");
     }
 
     #[tokio::test(flavor = "multi_thread")]

@@ -604,12 +604,44 @@ async fn query_reports_three_copies_without_their_rings_or_ends() {
     workspace.run_command(&format!("{query} --since {time}"));
 
     // A stop removes the ring.
-    ring_paths.iter().zip(rings).for_each(|(path, ring)| fs::write(path, ring).unwrap());
+    let write_rings = || {
+        ring_paths.iter().zip(&rings).for_each(|(path, ring)| fs::write(path, ring).unwrap());
+    };
+    write_rings();
     write_logs(&logs);
     run_nodes().await;
     assert_eq!(run_for_rows(&workspace, 0, query).len(), 40);
     write_logs(&early_logs);
     expect_missing_rows();
+
+    // A start records that the ring is newer than the log.
+    write_rings();
+    run_nodes().await;
+    workspace.expect_error(4, query, "--since ");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn earlier_copy_does_not_hide_a_start_without_the_ring() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let paths = [1, 2, 3, 4, 5].map(|node_id| find_log_file(&workspace, &node_id.into()));
+    wait_until("each log has a checkpoint", || {
+        paths.iter().all(|path| fs::read_to_string(path).unwrap().contains(r#""is_final":false"#))
+    });
+    let script = "for id in 1 2 3 4 5; do cp -a node-$id/data/audit copy-$id; done";
+    cluster.get_node_ids().into_iter().for_each(|node_id| cluster.pause_node(node_id).unwrap());
+    crate::reseal::run_shell(&workspace, script);
+    cluster.get_node_ids().into_iter().for_each(|node_id| cluster.resume_node(node_id).unwrap());
+    workspace.run_command(&format!("sign {key_id} --message 01"));
+
+    // A power loss discards the unsynced lines, and the logs then move without their rings.
+    crate::audit_device::stop_nodes(&cluster, rustix::process::Signal::KILL).await;
+    let script = "for id in 1 2 3 4 5; do cp copy-$id/audit-* node-$id/data/audit; done";
+    crate::reseal::run_shell(&workspace, &format!("{script}; rm node-*/data/audit/.ring"));
+    crate::audit_device::start_nodes(&cluster).await;
+    crate::audit_device::stop_nodes(&cluster, rustix::process::Signal::TERM).await;
+    workspace.expect_error(4, "audit query --logs .", "--since ");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -633,4 +665,53 @@ async fn row_without_a_checkpoint_names_the_logs_that_have_it() {
 
     std::os::unix::fs::symlink("absent", workspace.get_path("link")).unwrap();
     assert_eq!(run_for_rows(&workspace, 4, "audit query --logs .").len(), 1);
+}
+
+/// The open bugs of `docs/known-issues.md`. Each test expects its failure.
+mod known_issues {
+    use rustix::process::Signal;
+
+    use super::*;
+    use crate::audit_device::{start_nodes, stop_nodes};
+    use crate::reseal::run_shell;
+
+    fn has_row_or_error(workspace: &Workspace, command: &str) -> bool {
+        let output = workspace.build_command(command).output().unwrap();
+        output.status.code() == Some(4) || !output.stdout.is_empty()
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: audit query misses a restore of all logs")]
+    async fn query_reports_a_restore_of_all_logs() {
+        let workspace = Workspace::new();
+        let cluster = workspace.start_cluster(5).await;
+        let key_id = workspace.run_command("key create --scheme ed25519");
+        stop_nodes(&cluster, Signal::TERM).await;
+        run_shell(&workspace, "tar -cf backup.tar node-*/data");
+        start_nodes(&cluster).await;
+        workspace.run_command(&format!("sign {key_id} --message 01"));
+        stop_nodes(&cluster, Signal::TERM).await;
+        run_shell(&workspace, "rm -r node-*/data; tar -xf backup.tar");
+        start_nodes(&cluster).await;
+        assert!(
+            has_row_or_error(&workspace, "audit query --logs ."),
+            "known issue: audit query misses a restore of all logs"
+        );
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: audit query misses 3 omitted logs")]
+    async fn query_reports_three_omitted_logs() {
+        let workspace = Workspace::new();
+        let cluster = workspace.start_cluster(5).await;
+        let key_id = workspace.run_command("key create --scheme ed25519");
+        for node_id in [4, 5] {
+            cluster.kill_node(NodeId(node_id)).await.unwrap();
+        }
+        workspace.run_command(&format!("sign {key_id} --message 01"));
+        assert!(
+            has_row_or_error(&workspace, "audit query --logs node-4 node-5"),
+            "known issue: audit query misses 3 omitted logs"
+        );
+    }
 }

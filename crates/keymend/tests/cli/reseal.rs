@@ -243,3 +243,47 @@ async fn files_of_another_user_are_not_resealed() {
     run_shell(&workspace, "chown 61234 node-1/data/shares || ln -sfn / node-1/data/shares");
     workspace.expect_error(2, RESEAL, "run this command with `sudo -u");
 }
+
+/// The open bugs of `docs/known-issues.md`. Each test expects its failure.
+mod known_issues {
+    use super::*;
+
+    /// Fails each writable open and each removal in a staging directory, as for an immutable file.
+    const IMMUTABLE_COPY_LIBRARY: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+long readlink(const char *, char *, size_t);
+static int is_staged(int file) {
+  char path[32], target[4096] = "";
+  sprintf(path, "/proc/self/fd/%d", file);
+  return readlink(path, target, 4095) > 0 && strstr(target, "/resealed-");
+}
+#define WRAP(name, condition) long name(long a, long b, long c, long d) { \
+  if (condition) return errno = EPERM, -1; \
+  return ((long (*)(long, long, long, long))dlsym(RTLD_NEXT, #name))(a, b, c, d); }
+WRAP(open64, (b & 3) && strstr((char *)a, "/resealed-"))
+WRAP(unlinkat, is_staged(a)) WRAP(unlink, strstr((char *)a, "/resealed-"))
+"#;
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "known issue: a node starts beside a copy of its shares")]
+    async fn start_leaves_no_copy_of_an_interrupted_reseal() {
+        let workspace = Workspace::new();
+        drop(prepare_cluster(&workspace).await);
+        let library = workspace.compile_library(IMMUTABLE_COPY_LIBRARY);
+        let script = "cd node-1; mkdir data/resealed-00; cp data/shares data/resealed-00";
+        run_shell(&workspace, &format!("{script}; cp data/shares original"));
+        // `node init` opens the directory as a start does.
+        let arguments = "node init --config node-1/old.toml";
+        let output = workspace.build_command(arguments).env("LD_PRELOAD", library).output();
+        crate::support::check_output(output.unwrap(), 0, arguments);
+        let read_file = |path| std::fs::read(workspace.get_path(path)).ok();
+        assert!(
+            read_file("node-1/data/resealed-00/shares") != read_file("node-1/original"),
+            "known issue: a node starts beside a copy of its shares"
+        );
+    }
+}

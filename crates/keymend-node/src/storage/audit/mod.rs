@@ -707,6 +707,12 @@ impl AuditThread {
                     key.sign_message(bytes).0
                 });
                 let log = AuditLog::open(&self.directory, self.options, signer)?;
+                if let Some(path) = log.get_replaced_path() {
+                    tracing::error!(
+                        ?path,
+                        "the audit log continues without the unreadable blocks of its newest file"
+                    );
+                }
                 self.spilled_paths.extend(list_named_rings(&self.directory)?);
                 AccountUsage::load_counts(&self.health.usage, &self.directory);
                 self.health.log_bytes.store(measure_log_bytes(&self.directory), Relaxed);

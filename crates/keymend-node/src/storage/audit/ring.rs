@@ -196,7 +196,7 @@ impl RingOwner {
         let RingReplay { event_count, unreadable_ring, is_ring_missing } = log.replay_ring()?;
         if is_ring_missing {
             tracing::warn!(
-                "the audit directory lacks the ring of an earlier process, so the log can lack its last events"
+                "the audit directory lacks the ring or synced lines of an earlier process, so the log can lack its last events"
             );
         }
         if let Some((path, error)) = unreadable_ring {
