@@ -125,27 +125,47 @@ impl ClusterFile {
 
     /// Adds the changes of `state` to the file at `path`, and keeps those of concurrent writers (T6).
     pub fn merge_into(path: impl AsRef<Path>, state: &ClusterState) -> Result<(), FileError> {
-        edit_file(path.as_ref(), |file, path| Self::merge_locked(file, path, state))
+        edit_file(path.as_ref(), |file, path| Self::merge_locked(file, path, state, |_| false))
+    }
+
+    /// Like [`Self::merge_into`], for a file that has had all of `saved_state`. What it has lost
+    /// since, such as a discarded destruction, returns only if a newer change needs it (T10).
+    pub fn merge_additions_into(
+        path: impl AsRef<Path>,
+        state: &ClusterState,
+        saved_state: &ClusterState,
+    ) -> Result<(), FileError> {
+        let is_saved = |digest: &ChangeDigest| saved_state.get_portable_change(digest).is_some();
+        edit_file(path.as_ref(), |file, path| Self::merge_locked(file, path, state, is_saved))
     }
 
     fn merge_locked(
         file: LockedFile<'_>,
         path: &Path,
         state: &ClusterState,
+        is_saved: impl Fn(&ChangeDigest) -> bool,
     ) -> Result<(), FileError> {
         let mut previous: Self = load_unlocked(path)?;
-        let (stored, has_new_changes, mut refused) = match previous.count_missing_changes(state) {
-            Some(missing_count) => {
+        let (stored, has_new_changes, mut refused) = match previous.list_missing_changes(state) {
+            Some(missing) if !missing.iter().any(&is_saved) => {
                 previous.changes.clear();
-                (state.replace_omissions([]), missing_count > 0, Vec::new())
+                (state.replace_omissions([]), !missing.is_empty(), Vec::new())
             }
-            None => {
+            _ => {
                 let mut stored = previous.verify_loaded(path)?;
                 // C3: a later release may share the file, and accept changes that this one skips.
                 previous
                     .changes
                     .retain(|change| !stored.get_changes().contains_key(&change.compute_digest()));
-                let outcome = stored.merge_changes(&state.list_portable_changes());
+                let (mut additions, mut extended) = (state.list_portable_changes(), stored.clone());
+                additions.retain(|change| !is_saved(&change.compute_digest()));
+                let mut outcome = extended.merge_changes(&additions);
+                if outcome.refused.is_empty() {
+                    stored = extended;
+                } else {
+                    // An older copy has replaced the file.
+                    outcome = stored.merge_changes(&state.list_portable_changes());
+                }
                 (stored, !outcome.accepted.is_empty(), outcome.refused)
             }
         };
@@ -164,9 +184,9 @@ impl ClusterFile {
         })
     }
 
-    /// Returns how many changes and entries of `state` this file lacks, if it has no others. Their
+    /// Returns the changes and entries of `state` that this file lacks, if it has no others. Their
     /// merge is then `state` itself, and needs no verification.
-    fn count_missing_changes(&self, state: &ClusterState) -> Option<usize> {
+    fn list_missing_changes(&self, state: &ClusterState) -> Option<Vec<ChangeDigest>> {
         let [changes, log] = [&self.changes, &self.log]
             .map(|changes| BTreeSet::from_iter(changes.iter().map(SignedChange::compute_digest)));
         let state_log =
@@ -174,8 +194,8 @@ impl ClusterFile {
         let is_contained = self.cluster_id == state.get_cluster_id()
             && changes.iter().all(|digest| state.get_changes().contains_key(digest))
             && log.is_subset(&state_log);
-        is_contained
-            .then(|| state.get_changes().len() + state_log.len() - changes.len() - log.len())
+        let missing = state.get_changes().keys().filter(|digest| !changes.contains(digest));
+        is_contained.then(|| missing.chain(state_log.difference(&log)).copied().collect())
     }
 }
 

@@ -90,6 +90,8 @@ pub struct Session {
     cluster_status: Option<Arc<ClusterStatus>>,
     /// The merged state at the time of the status query.
     initial_state: Arc<ClusterState>,
+    /// The state that was last loaded from the cluster file, or added to it.
+    saved_state: Arc<Mutex<Arc<ClusterState>>>,
     /// Present if this session has only the nodes' state, and checks the changes of a cluster file.
     ancestry: Option<Arc<Ancestry>>,
     share_risks: Arc<Mutex<ShareRisks>>,
@@ -122,6 +124,7 @@ impl Session {
     fn new(client: Client, options: SessionOptions, status: Option<ClusterStatus>) -> Self {
         Self {
             initial_state: client.get_cluster_state(),
+            saved_state: Arc::new(client.get_cluster_state().into()),
             client,
             overrides: Overrides::default(),
             adoptions: Vec::new(),
@@ -234,10 +237,13 @@ impl Session {
         self.get_state().propose_records(records)
     }
 
-    /// Adds the merged state to the cluster file, if there is one.
+    /// Adds what the merged state has gained to the cluster file, if there is one.
     pub fn save_state(&self) -> Result<()> {
-        let mut paths = self.options.cluster_file.iter();
-        Ok(paths.try_for_each(|path| ClusterFile::merge_into(path, &self.get_state()))?)
+        let Some(path) = &self.options.cluster_file else { return Ok(()) };
+        let (mut saved_state, state) = (self.saved_state.lock(), self.get_state());
+        ClusterFile::merge_additions_into(path, &state, &saved_state)?;
+        *saved_state = state;
+        Ok(())
     }
 
     fn create_snapshot(&self) -> ClusterSnapshot {

@@ -633,7 +633,6 @@ async fn discarded_destruction_stays_out_of_the_file_after_a_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a running client saves a discarded destruction")]
 async fn discarded_destruction_stays_out_of_the_file_of_a_running_client() {
     let workspace = Workspace::new();
     let (cluster, key_id, other_id) = start_scheduled_cluster(&workspace).await;
@@ -642,15 +641,39 @@ async fn discarded_destruction_stays_out_of_the_file_of_a_running_client() {
     restore_disks(&workspace, &cluster).await;
     let path = workspace.get_path("lost.json");
     let client = Client::from_files(&path, workspace.get_path("client.key")).unwrap();
+    let session = Session::open_file(&path, Default::default()).await.unwrap();
     let discard = format!("{SYNC} --discard-withheld --cluster lost.json");
     workspace.expect_error(0, &discard, "Discarded");
+    let load_status = |key_id: &str| {
+        let state = keymend_api::ClusterFile::load_state(&path).unwrap();
+        state.get_key_status(&key_id.parse().unwrap())
+    };
+    client.update_cluster_file().await;
+    assert_ne!(load_status(&key_id), KeyStatus::Destroyed, "the client has saved it");
+    session.save_state().unwrap();
+    assert_ne!(load_status(&key_id), KeyStatus::Destroyed, "the session has saved it");
+    // Only the client adds this change of another cluster file to `path`.
+    workspace.run_command(&format!("key enable {other_id} {APPROVAL}"));
+    client.update_cluster_file().await;
+    assert_eq!(load_status(&other_id), KeyStatus::Enabled);
+    assert_ne!(load_status(&key_id), KeyStatus::Destroyed);
+    workspace.run_command("cluster sync --cluster lost.json");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_client_completes_an_older_copy_of_its_file() {
+    let workspace = Workspace::new();
+    let (_cluster, key_id) = start_copied_cluster(&workspace).await;
+    let older_text = workspace.read_file("cluster.json");
+    workspace.run_command(&format!("client revoke vendor {APPROVAL}"));
+    workspace.write_file("client.json", workspace.read_file("cluster.json"));
+    let path = workspace.get_path("client.json");
+    let client = Client::from_files(&path, workspace.get_path("client.key")).unwrap();
+    workspace.write_file("client.json", older_text);
+    workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
     client.update_cluster_file().await;
     let state = keymend_api::ClusterFile::load_state(&path).unwrap();
-    assert_ne!(
-        state.get_key_status(&key_id.parse().unwrap()),
-        KeyStatus::Destroyed,
-        "known issue: a running client saves a discarded destruction"
-    );
+    assert_eq!(state.get_digest(), workspace.load_state().get_digest());
 }
 
 /// The restore loses the destruction of the first key, a rotation, the destruction of the second key
