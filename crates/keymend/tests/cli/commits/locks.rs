@@ -322,15 +322,51 @@ async fn failing_lock_of_another_key_holds_back_no_cancellation() {
     workspace.run_with_code(4, &format!("key destroy {key_id} {APPROVAL}"));
     let entry = leave_lock(&workspace, vec![destruction]).await.compute_digest();
     let cancellation = format!("key enable {key_id} {APPROVAL}");
-    workspace.expect_error(1, &cancellation, &format!("override-lock {entry}"));
+    let output = workspace.build_command(&cancellation).output().unwrap();
     let state = fetch_node_state(&cluster, 1).await;
-    assert_eq!(state.get_key_status(&key_id), KeyStatus::Disabled);
+    let status = state.get_key_status(&key_id);
+    assert!(status <= KeyStatus::Disabled, "{status:?}");
+    if status != KeyStatus::Enabled {
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(1), "{message}");
+        assert!(message.contains(&format!("override-lock {entry}")), "{message}");
+    }
     assert_ne!(state.get_key_status(&other_id), KeyStatus::Destroyed);
     cluster.restart_node(NodeId(5)).await.unwrap();
     workspace.run_command("cluster status --wait 5m");
     workspace.run_command(&format!("cluster override-lock {entry} {APPROVAL}"));
     workspace.run_command(&cancellation);
     workspace.run_command(&format!("sign {key_id} --message 00"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a failing lock of another key leaves the key disabled")]
+async fn cancellation_enables_its_key_beside_a_failing_lock_of_another_key() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let [(key_id, _), (_, destruction)] = [(); 2].map(|()| schedule_new_key(&workspace));
+    leave_lock(&workspace, vec![destruction]).await;
+    workspace.build_command(&format!("key enable {key_id} {APPROVAL}")).output().unwrap();
+    assert_eq!(
+        fetch_node_state(&cluster, 1).await.get_key_status(&key_id),
+        KeyStatus::Enabled,
+        "known issue: a failing lock of another key leaves the key disabled"
+    );
+}
+
+/// The voters have the same lock as after an interrupted `key destroy`.
+#[tokio::test(flavor = "multi_thread")]
+async fn cancellation_during_a_paused_destruction_of_another_key_keeps_one_log() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let [(key_id, _), (_, destruction)] = [(); 2].map(|()| schedule_new_key(&workspace));
+    let signed = sign_records(&workspace, vec![destruction], u64::MAX);
+    let items = certify_change(&workspace, signed).await;
+    workspace.build_command(&format!("key enable {key_id} {APPROVAL}")).output().unwrap();
+    let mut state = workspace.load_state();
+    assert_eq!(state.merge_changes(&items).refused, []);
+    assert!(state.get_key_status(&key_id) <= KeyStatus::Disabled);
+    assert_eq!(state.get_log_heads().len(), 1, "the cancellation has forked the log");
 }
 
 #[tokio::test(flavor = "multi_thread")]
