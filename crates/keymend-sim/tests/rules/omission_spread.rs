@@ -89,9 +89,7 @@ fn committed_omitted_changes_spread_from_one_peer_before_a_node_serves() {
 fn rotate_beside_revocation(cluster: &mut Cluster, informed: &[NodeId]) {
     let (rotation, revocation) = (cluster.propose_rotation(), approve_revocation(cluster));
     cluster.partition_nodes(informed);
-    for node_id in informed {
-        cluster.submit_changes(*node_id, std::slice::from_ref(&revocation));
-    }
+    cluster.submit_changes(informed[0], &[revocation]);
     let mut submitter = cluster.create_submitter(vec![rotation.change.clone()]);
     submitter.reachable.retain(|node_id| !informed.contains(node_id));
     cluster.finish_submitter(submitter).unwrap();
