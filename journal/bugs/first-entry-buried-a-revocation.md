@@ -9,4 +9,7 @@ If a node has already taken it from its own file, voters require it in entry 0. 
 
 **Rejected.** Ranking entry 0 by submission times: a wrong clock would change existing clusters, and two releases would derive different clients from one log.
 
-**Test.** `outdated_revocation_outranks_the_history_in_the_first_entry`.
+**Open.** That revocation needs a repetition, and no command can avoid it. Voters refuse an entry 0 that lacks a change of theirs, and every node ranks a change by the first entry that lists it.
+Changing either rule changes the log's format, and voters of 0.2.0-alpha.4 would disagree. A new revocation needs the operator quorum, and `cluster sync` has one key.
+
+**Tests.** `outdated_revocation_outranks_the_history_in_the_first_entry`, and the expected failure `outdated_revocation_holds_if_a_node_starts_with_it`.
