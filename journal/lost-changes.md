@@ -90,11 +90,11 @@ While that destruction wins, the node neither votes for it nor erases the key. I
 
 **Argument.**
 
-- *One holder with a share suffices.* Each vote and each erasure needs a confirmation from every holder that is at most 5 s old (T7). 0.2.0-alpha.4 requires that too. For erasures, such a holder equals the stopped one that the warning asks for, but it [blocks no move](bugs/cancellation-of-an-erased-key-blocked-erasures.md).
-- *It causes nothing.* The note is read in two conditions of an erasure, and can only make them false. It is in no digest, tag, status field, download or peer message, so no record, admission or merge changes.
+- *One holder with a share suffices.* Each vote and each erasure needs a confirmation from every holder that is at most 5 s old (T7). 0.2.0-alpha.4 requires that too. For erasures, such a holder equals the stopped one that the warning asks for, but it blocks [the retirement instead of the move](bugs/move-dropped-a-withheld-cancellation.md).
+- *It causes nothing.* The note is read in two conditions of an erasure and in one of a retirement, and can only make them false. It is in no digest, tag, download or peer message, so no record, admission or merge changes.
   The command ignores the answers, so its checks, warnings and exit codes are those of nodes without the route. That excludes the cause of the excerpts' regressions.
 - *It needs the operators.* The copy takes only what `POST /v1/cluster` takes from anyone: certified entries that continue the node's log, and pending changes of the operators that those prove. So the sender could have cancelled that destruction outright.
-- *It ends.* A cancellation that arrives or is repeated outranks the destruction, and the next destruction has a higher sequence number. A note on a key that the holder has already erased delays nothing. A rotation that merely omits the destruction yields no note.
+- *It ends.* A cancellation that arrives or is repeated outranks the destruction, and the next destruction has a higher sequence number. A note on a key that the holder has already erased delays nothing, [unless 3 holders have missed it](bugs/erased-holders-protected-no-restored-share.md). A rotation that merely omits the destruction yields no note.
 - *It lasts.* The note is a local record of the stored cluster state, like a schedule's receipt, and the node answers after that write. It needs directory format 6; until `finalize-upgrade` it stays in memory.
 
 **Costs.** Until the cancellation is in force, the key does not sign, and the erasures of all keys that share a holder with it wait. A heartbeat has one tag for all keys, and a condition per key would need 3 upgraded holders at the synchronization.

@@ -61,6 +61,8 @@ pub(crate) struct CancellationWrites {
     /// How many are in a write of the cluster state, and how many of those are durable.
     pub(crate) written_count: usize,
     pub(crate) stored_count: usize,
+    /// The keys of which 3 holders were silent then. Those can have shares, and lack the cancellation.
+    pub(crate) keys_with_silent_quorum: BTreeSet<KeyId>,
 }
 
 pub(crate) struct EntryWrite {

@@ -86,10 +86,7 @@ impl NodeView<'_> {
                 held: self.context.keys.count_held(),
                 unsettled: self.reconciler.list_unsettled_keys().filter(is_unsettled).count(),
                 by_holder_count: self.health.get_holder_counts(),
-                awaiting_move: self.catalog.add_handover_count(
-                    self.context,
-                    self.sweep.count_awaiting_move(self.context, self.reconciler),
-                ),
+                awaiting_move: self.count_awaiting_move(),
                 deciding_holders: self.sweep.list_deciding_holders(self.context, self.reconciler),
             },
             recovery,
@@ -121,6 +118,16 @@ impl NodeView<'_> {
                 .list_omitted_changes()
                 .map(|(digest, _)| digest)
                 .collect(),
+        }
+    }
+
+    /// L4, T7: counts the keys for which a retirement must wait.
+    fn count_awaiting_move(&self) -> Option<usize> {
+        let share_count = self.sweep.count_awaiting_move(self.context, self.reconciler);
+        let count = self.catalog.add_handover_count(self.context, share_count);
+        match self.context.count_protected_former_keys() {
+            0 => count,
+            protected_count => Some(protected_count.max(count.unwrap_or(0))),
         }
     }
 

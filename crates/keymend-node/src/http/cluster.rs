@@ -142,12 +142,12 @@ pub(super) async fn verify_cancellations(
     let history = verify_page(&node, &caller, move || decode_single_page(&body)).await?.0.changes;
     let (state, unix_ms) = node.get_voting_snapshot().await?;
     let find_destructions = move || {
-        let mut destructions = state.find_cancelled_destructions(&history, unix_ms);
-        destructions.retain(|destruction| !state.lacks_cancellation(&destruction.key_id));
-        destructions
+        let destructions = state.find_cancelled_destructions(&history, unix_ms);
+        let first_new = destructions.iter().find(|other| !state.lacks_cancellation(&other.key_id));
+        (first_new.copied(), destructions)
     };
-    let destructions = caller.run_on_thread(find_destructions).await;
-    if let Some(first) = destructions.first() {
+    let (first_new, destructions) = caller.run_on_thread(find_destructions).await;
+    if let Some(first) = first_new {
         tracing::warn!(
             key_id = %first.key_id,
             count = destructions.len(),

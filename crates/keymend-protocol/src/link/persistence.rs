@@ -1,7 +1,7 @@
 //! What each write of the cluster state contains, so that its cost does not grow with the state.
 
 use crate::Context;
-use crate::cluster::{CancelledDestruction, ScheduleReceipt, SignedChange, VoteRecord};
+use crate::cluster::{CancelledDestruction, ScheduleReceipt, SignedChange, VoteRecord, has_quorum};
 
 impl Context {
     /// Adds the `accepted` changes and entries to the next write.
@@ -29,6 +29,14 @@ impl Context {
         &mut self,
         mut destructions: Vec<CancelledDestruction>,
     ) {
+        for CancelledDestruction { key_id, .. } in &destructions {
+            let has_silent_quorum = self.cluster.get_active_layouts().any(|placement| {
+                let holders = placement.select_holders(key_id.get_seed());
+                holders.contains(&self.id) && has_quorum(&holders, |id| !self.is_responsive(*id))
+            });
+            let key_ids = &mut self.keys.cancellation_writes.keys_with_silent_quorum;
+            key_ids.extend(has_silent_quorum.then_some(*key_id));
+        }
         destructions.retain(|destruction| self.cluster.record_cancelled_destruction(*destruction));
         self.keys.cancellation_writes.unwritten.extend(destructions);
         self.store_cancelled_destructions();

@@ -14,7 +14,7 @@ use keymend_sim::{Cluster, Verdict};
 use crate::key_statuses::*;
 use crate::mixed_backups::{restore_disks, take_backups};
 use crate::names::{build_read, create_named_key};
-use crate::retirement::can_retire;
+use crate::retirement::{can_retire, list_blockers};
 use crate::support::*;
 
 fn destroy_key(cluster: &mut Cluster, key_id: KeyId) {
@@ -65,9 +65,9 @@ fn withheld_cancellation_of_an_erased_key_delays_no_other_erasure() {
     wait_for_erasure(&mut cluster, other_id);
 }
 
-#[test]
-#[should_panic(expected = "known issue: erased holders protect no restored share")]
-fn withheld_cancellation_on_erased_holders_protects_three_restored_shares() {
+/// Erases a key, shows its withheld cancellation to 2 holders, and restores the other 3, which are
+/// stopped until then. Returns whether those keep their shares.
+fn keep_three_restored_shares(is_shown_twice: bool, restarts_erased_holders: bool) -> bool {
     let (mut cluster, key, key_id, holders) = start_with_key(5);
     cluster.wait_until_settled(&key);
     cluster.crash_node(holders[4]);
@@ -77,19 +77,55 @@ fn withheld_cancellation_on_erased_holders_protects_three_restored_shares() {
     let backups = take_backups(&cluster, &holders[..3]);
     cluster.restart_node(holders[4]);
     wait_for_erasure(&mut cluster, key_id);
+    if is_shown_twice {
+        record_withheld_cancellation(&mut cluster, key_id);
+    }
     holders[..3].iter().for_each(|holder| cluster.crash_node(*holder));
+    // The connections close during the status query of `cluster sync`.
+    cluster.run_for(SECOND / 20);
     record_withheld_cancellation(&mut cluster, key_id);
-    restore_disks(&mut cluster, &backups);
+    match restarts_erased_holders {
+        true => restore_disks(&mut cluster, &backups),
+        false => backups.iter().for_each(|(holder, backup)| cluster.restore_disk(*holder, backup)),
+    }
     let has_shares = |cluster: &Cluster| {
         holders[..3].iter().all(|id| !list_shares(cluster, *id, key_id).is_empty())
     };
     assert!(has_shares(&cluster));
     cluster.run_for(60 * SECOND);
-    assert!(has_shares(&cluster), "known issue: erased holders protect no restored share");
+    has_shares(&cluster)
 }
 
 #[test]
-#[should_panic(expected = "known issue: a move drops a withheld cancellation")]
+fn withheld_cancellation_on_running_erased_holders_protects_three_restored_shares() {
+    for is_shown_twice in [false, true] {
+        assert!(keep_three_restored_shares(is_shown_twice, false), "{is_shown_twice}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: erased holders protect no restored share")]
+fn withheld_cancellation_on_erased_holders_protects_three_restored_shares() {
+    let has_shares = keep_three_restored_shares(false, true);
+    assert!(has_shares, "known issue: erased holders protect no restored share");
+}
+
+#[test]
+fn withheld_cancellation_of_an_erased_key_delays_no_erasure_after_two_holders_missed_it() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let other_id = cluster.create_key(Scheme::Ed25519).record.key_id;
+    destroy_key(&mut cluster, key_id);
+    wait_for_erasure(&mut cluster, key_id);
+    holders[..2].iter().for_each(|holder| cluster.crash_node(*holder));
+    cluster.run_for(10 * SECOND);
+    record_withheld_cancellation(&mut cluster, key_id);
+    holders[..2].iter().for_each(|holder| cluster.restart_node(*holder));
+    cluster.run_for(10 * SECOND);
+    destroy_key(&mut cluster, other_id);
+    wait_for_erasure(&mut cluster, other_id);
+}
+
+#[test]
 fn withheld_cancellation_prevents_the_erasure_after_a_move_to_new_nodes() {
     let (mut cluster, key, key_id, former_holders) = start_with_key(5);
     cluster.wait_until_settled(&key);
@@ -101,13 +137,17 @@ fn withheld_cancellation_prevents_the_erasure_after_a_move_to_new_nodes() {
     cluster.restart_node(former_holders[0]);
     let added = [(); 5].map(|()| cluster.add_node());
     cluster.change_layout(&added, &former_holders);
-    cluster.wait_until("the old layout has no keys", can_retire);
     let has_shares =
         |cluster: &Cluster| added.iter().all(|id| !list_shares(cluster, *id, key_id).is_empty());
-    assert!(has_shares(&cluster));
+    cluster.wait_until("the key has moved", has_shares);
+    assert!(!cluster.run_until(60 * SECOND, can_retire), "a move drops a withheld cancellation");
+    let blockers = list_blockers(&cluster).join("; ");
+    assert!(blockers.contains("withheld cancellation"), "{blockers}");
+    cluster.set_key_status(key_id, KeyStatus::Disabled);
+    cluster.wait_until("the old layout has no keys", can_retire);
     cluster.retire_old_layouts();
     cluster.run_for(60 * SECOND);
-    assert!(has_shares(&cluster), "known issue: a move drops a withheld cancellation");
+    assert!(has_shares(&cluster));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use keymend_crypto::{HOLDER_COUNT, THRESHOLD};
 use super::{
     Cell, ClusterState, LayoutId, Member, Placement, Record, RetirementTarget, count_placeable,
 };
-use crate::api::{NodeState, NodeStatus, PeerStatus};
+use crate::api::{NodeState, NodeStatus, PeerStatus, WaitReason};
 use crate::{KeyId, NodeId};
 
 impl ClusterState {
@@ -129,6 +129,18 @@ impl ClusterState {
             true => "; an unrecoverable key stays until it is salvaged, restored or destroyed",
             false => "",
         };
+        // T7: a former holder counts a key whose withheld cancellation it has verified.
+        let describe_erasure_wait = |node_id: NodeId| {
+            let mut waits = statuses.values().flat_map(|status| &status.waits);
+            let is_awaited = waits
+                .any(|wait| wait.reason == WaitReason::Erasure && wait.node_ids.contains(&node_id));
+            match is_awaited {
+                true => {
+                    "; if its log names a withheld cancellation, put that in force with `key disable`"
+                }
+                false => "",
+            }
+        };
         let list_cell_blockers = |cell: &Cell| {
             let mut blockers = Vec::new();
             let mut unconfirmed = Vec::new();
@@ -137,7 +149,8 @@ impl ClusterState {
                     Some(0) => {}
                     Some(count) => blockers.push(
                         describe_remaining_keys(self, &statuses[&member.node_id], count)
-                            + loss_hint,
+                            + loss_hint
+                            + describe_erasure_wait(member.node_id),
                     ),
                     None if lost_nodes.contains(&member.node_id)
                         && !statuses.contains_key(&member.node_id) => {}
