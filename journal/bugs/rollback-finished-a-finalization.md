@@ -6,4 +6,6 @@ A model tester interrupted `cluster finalize-upgrade`, rolled all nodes back, an
 
 **Fix.** See [one check for every route](../one-check-for-every-route.md). `cluster status` also names the lock. The check is in the command, so one of 0.2.0-alpha.4 still has the bug: after a rollback to that release, keep the newer command, or override the lock first.
 
-**Test.** `locked_finalization_of_another_release_is_not_finished`.
+No change can fix that: after the rollback, the command and every node run the released code.
+
+**Tests.** `locked_finalization_of_another_release_is_not_finished`, and the expected failure `previous_release_finishes_no_locked_finalization_after_a_rollback`.

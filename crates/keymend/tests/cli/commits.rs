@@ -77,7 +77,7 @@ pub async fn fetch_node_state(cluster: &LocalCluster, node_id: u32) -> ClusterSt
 }
 
 /// Collects the commit votes for `records`, and drops them like a command that is killed.
-async fn leave_lock(workspace: &Workspace, records: Vec<Record>) -> SignedChange {
+pub async fn leave_lock(workspace: &Workspace, records: Vec<Record>) -> SignedChange {
     let (state, keys) = (workspace.load_state(), workspace.load_operator_keys());
     let signed = state.sign_change(&state.propose_records(records), &keys, get_unix_time_ms());
     certify_change(workspace, signed).await.pop().unwrap()

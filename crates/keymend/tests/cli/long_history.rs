@@ -81,7 +81,9 @@ async fn measure_longest_pause(
 /// `KEYMEND_BINARY` selects another executable for the nodes and the command.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement, which takes minutes"]
+#[should_panic(expected = "known issue: a long history delays a command or a start")]
 async fn measure_a_long_history() {
+    let mut durations = Vec::new();
     let (workspace, binary) =
         (Workspace::new(), std::env::var("KEYMEND_BINARY").unwrap_or(BINARY.into()));
     let cluster = LocalCluster::start(ClusterOptions::new(&binary, workspace.get_directory(), 5))
@@ -116,6 +118,7 @@ async fn measure_a_long_history() {
         command.args(arguments.split(' ')).current_dir(workspace.get_directory());
         check_output(command.output().unwrap(), 0, &arguments);
         println!("operator command: {:?}", start.elapsed());
+        durations.push(start.elapsed());
     }
 
     let options = ClientOptions { timeout: TIMEOUT, ..Default::default() };
@@ -142,6 +145,7 @@ async fn measure_a_long_history() {
         cluster.restart_node(NODE_ID).await.unwrap();
         cluster.wait_until_ready(&[NODE_ID], TIMEOUT).await.unwrap();
         println!("restart: {:?}", start.elapsed());
+        durations.push(start.elapsed());
     }
     for _ in 0..3 {
         let state = session.get_state();
@@ -152,4 +156,8 @@ async fn measure_a_long_history() {
             measure_longest_pause(&cluster, submit_change(rotation)).await
         );
     }
+    assert!(
+        durations.iter().all(|duration| duration.as_secs() < 5),
+        "known issue: a long history delays a command or a start: {durations:?}"
+    );
 }

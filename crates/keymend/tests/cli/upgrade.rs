@@ -11,6 +11,7 @@ use std::{env, fs};
 
 use keymend_client::{Client, ClientOptions};
 use keymend_protocol::NodeId;
+use keymend_protocol::cluster::Record;
 use keymend_protocol::key::CertifiedRecord;
 use keymend_store::BASE_DIRECTORY_FORMAT;
 use keymend_testbed::load::{KeySampler, LoadKey, SignLoad, SignRecord, SignSummary};
@@ -456,6 +457,25 @@ async fn kill_during_a_finalization_loses_nothing() {
         delay = delay.mul_f64(1.2);
     }
     assert!(outcomes.contains(&0) && outcomes.contains(&5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs a build of the previous release; run .ci/upgrade"]
+#[should_panic(expected = "known issue: the previous release finishes a locked finalization")]
+async fn previous_release_finishes_no_locked_finalization_after_a_rollback() {
+    let old = &PathBuf::from(env::var("KEYMEND_PREVIOUS_BINARY").unwrap());
+    let cluster = MixedCluster::start_previous_release(old).await;
+    let workspace = &cluster.workspace;
+    cluster.approve_change(old, 0, &build_enrollment(workspace, "former"));
+    cluster.restart_zones(&cluster.zones, Path::new(BINARY)).await;
+    let finalization = Record::ClusterVersion(keymend_protocol::VERSION.clone());
+    let entry = crate::commits::leave_lock(workspace, vec![finalization]).await.compute_digest();
+    cluster.restart_zones(&cluster.zones, old).await;
+    cluster.build_command(old, &format!("client revoke former {APPROVAL}")).output().unwrap();
+    assert!(
+        workspace.load_state().get_log_entry(&entry).is_none(),
+        "known issue: the previous release finishes a locked finalization"
+    );
 }
 
 /// The disks are those after a kill of all nodes, when only some have stored the finalization.
