@@ -228,3 +228,19 @@ async fn salvage_of_five_replaced_holders_returns_no_erased_share() {
     }
     assert_eq!(share_count, 0, "known issue: a salvage returns the shares of an erased key");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_changes_no_file_of_another_user() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    let path = workspace.get_path("node-1/data/shares");
+    fs::copy(&path, workspace.get_path("backup")).unwrap();
+    // Only root can give a file away. For other users, a link leads to a file of root.
+    if std::os::unix::fs::chown(&path, Some(61234), None).is_err() {
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink("/", &path).unwrap();
+    }
+    let salvage = "node salvage backup --config node-1/node.toml";
+    workspace.expect_error(2, salvage, "run this command with `sudo -u");
+}

@@ -43,10 +43,10 @@ impl Arguments {
     }
 }
 
-/// The resealed files belong to this process's user, and no other can read them.
-fn check_file_owner(config: &Config) -> Result<()> {
+/// The rewritten files belong to this process's user, and no other can read them.
+pub(super) fn check_file_owner(config: &Config) -> Result<()> {
     let (path, user_id) = (config.data_directory.join(SHARE_FILE_NAME), geteuid().as_raw());
-    // `reseal_node` reports a file that it cannot open.
+    // The command itself reports a file that it cannot open.
     let owner_id = fs::metadata(&path).map_or(user_id, |metadata| metadata.uid());
     ensure!(
         owner_id == user_id,

@@ -8,6 +8,7 @@ use keymend_node::{Config, NodeError, SealingKeySource, salvage_shares};
 use keymend_store::StoreError;
 
 use super::ConfigArguments;
+use super::reseal::check_file_owner;
 use crate::context::Context;
 use crate::failure::Failure;
 
@@ -29,6 +30,7 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, context: &Context) -> Result<()> {
         let config = Config::load_file(self.config.config)?;
+        check_file_owner(&config)?;
         let load_key = |path| SealingKeySource::File(path).load_key();
         let sealing_keys: Result<Vec<_>, _> =
             self.source_sealing_key.into_iter().map(load_key).collect();

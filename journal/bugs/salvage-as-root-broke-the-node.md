@@ -1,0 +1,11 @@
+# `node salvage` as root kept the node from starting
+
+**Found by** a model tester; 0.2.0-alpha.4 has it too. The command exited with 0, and the node then could not open its share file.
+
+**Cause.** Beside damage or with `--replace`, the salvage rewrites that file, which then belonged to root. [The check of `node reseal`](reseal-as-root-broke-the-node.md) was missing here.
+
+**Fix.** The salvage has that check, and names the user to run it as.
+
+**Cost.** A salvage as root that would have rewritten nothing is refused too, and the node's user must be able to read the sources.
+
+**Test.** `salvage_changes_no_file_of_another_user` failed without the fix.
