@@ -41,8 +41,10 @@ impl Context {
     }
 
     /// Returns whether some nodes report a row of this node's keys that no majority lacks.
+    ///
+    /// T7: no holder shows the settle certificate of an erased key. Its row counts again after a cancellation.
     pub(crate) fn has_undetermined_rows(&self) -> bool {
-        !self.catalog.undetermined.is_empty()
+        self.catalog.undetermined.iter().any(|key_id| !self.is_key_destroyed(key_id))
     }
 
     /// L2: returns whether a creation with `seed` is refused by some honest holder if it has a row.
