@@ -33,7 +33,7 @@ An ordinary destruction reaches processes that ran at its submission, so its tim
 **A command delivers no destruction that it was not asked for.** A period only helps if somebody uses it, so commands still withhold what they can. A key becomes destroyed on the nodes only during a `key destroy` of that key. The check compares the key's status before and after the whole delivery, so a destruction passes
 if the nodes or the same delivery have its cancellation. No other file matters, so an undelivered cancellation of a lost destruction leaves a scheduled key.
 
-**That does not protect a key whose destruction the restored disks have.** Its holders erase it as soon as all run, and its cancellation can wait behind a rotation and a withheld change. Only a stopped holder then keeps the key, or one that has [verified the cancellation](#verified-cancellations).
+**That does not protect a key whose destruction the restored disks have.** Its holders erase it [one period after their start](bugs/restored-holders-erased-before-any-command.md), and its cancellation can wait behind a rotation and a withheld change. Only a stopped holder then keeps the key, or one that has [verified the cancellation](#verified-cancellations).
 So `cluster sync` compares each key's status in the merged state with that on the nodes after the delivery, and [warns of each cancellation that they lack](bugs/undelivered-cancellation-was-not-reported.md). Other commands warn if a change is withheld.
 
 **A rotation is no exception.** Withholding it has a cost: the retired operators stay in power, and the new ones can revoke nothing. So one version delivered a rotation with its destructions, and relied on the holders' second period.
@@ -100,7 +100,7 @@ While that destruction wins, the node neither votes for it nor erases the key. I
 **Costs.** Until the cancellation is in force, the key does not sign, and the erasures of all keys that share a holder with it wait. A heartbeat has one tag for all keys, and a condition per key would need 3 upgraded holders at the synchronization.
 Whoever has an approved cancellation that the nodes lack can cause that wait too. The node's log names the key, and `key disable` ends it.
 
-**Limits.** Restored disks that all start before the synchronization still erase the key, since no node can know of the cancellation. So the warning stays.
+**Limits.** Restored disks that all run for a period before the synchronization still erase the key, since no node can know of the cancellation. So the warning stays.
 The note does not spread: it is lost with the disks of the holders that have it. The history must fit one request of 16 MiB, and an enabling without a commit proves nothing.
 
 ## The model test

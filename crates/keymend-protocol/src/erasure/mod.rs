@@ -82,6 +82,8 @@ pub(crate) struct Erasures {
     scan_cursor: Option<KeyId>,
     /// Whether a scan has begun since the cluster state last changed.
     is_scan_current: bool,
+    /// Whether this process has finished a scan, and so has renewed the receipts that it has loaded.
+    has_finished_scan: bool,
     /// The time of the first tick.
     started_at: Option<Instant>,
     /// C4: these are stored once the cluster version allows it.
@@ -145,6 +147,14 @@ impl Erasures {
         self.scan_cursor = key_ids.next();
         drop(key_ids);
         for key_id in slice {
+            // P10: the disk can be a restored one, which has lost the cancellation of a pending erasure.
+            if !self.has_finished_scan
+                && has_entry(context, &key_id)
+                && context.has_counted_waiting_period(&key_id)
+            {
+                self.unstored_receipts
+                    .extend(context.cluster.renew_destruction_receipt(&key_id, unix_ms));
+            }
             let receipts = [
                 context.cluster.record_schedule_receipt(&key_id, unix_ms),
                 context.cluster.record_destruction_receipt(&key_id, started_at_ms, unix_ms),
@@ -153,6 +163,7 @@ impl Erasures {
             context.cluster.prune_cancelled_destruction(&key_id);
             self.open_erasure(context, key_id);
         }
+        self.has_finished_scan |= self.scan_cursor.is_none();
     }
 
     fn advance_erasures(
@@ -168,9 +179,9 @@ impl Erasures {
             }
             let Some(open) = self.open.get_mut(&key_id) else { continue };
             let is_final = context.can_erase_key(&key_id);
+            let has_counted = self.has_finished_scan && context.has_counted_waiting_period(&key_id);
             let is_counting = context.awaits_own_count(&key_id)
-                || (!context.is_key_erased(&key_id)
-                    && !context.has_counted_waiting_period(&key_id));
+                || (!context.is_key_erased(&key_id) && !has_counted);
             if context.is_key_destroyed(&key_id) {
                 let mut blockers = context.list_erasure_blockers(&key_id);
                 peers.extend(&blockers);

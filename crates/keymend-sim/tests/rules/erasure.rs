@@ -150,6 +150,27 @@ fn withheld_cancellation_prevents_the_erasure_after_a_move_to_new_nodes() {
     assert!(has_shares(&cluster));
 }
 
+/// K3: 2 nodes have the row of the refresh and 1 the earlier row, and no holder has a settle certificate.
+#[test]
+fn undetermined_row_of_an_erased_key_leaves_no_catalog_unchecked() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    cluster.run_for(10 * SECOND);
+    let backup = cluster.snapshot_disk(holders[2]);
+    cluster.refresh_key(holders[0], key_id).unwrap();
+    cluster.run_for(10 * SECOND);
+    destroy_key(&mut cluster, key_id);
+    wait_for_erasure(&mut cluster, key_id);
+    holders[3..].iter().for_each(|holder| cluster.destroy_node(*holder));
+    cluster.restore_disk(holders[2], &backup);
+    cluster.run_for(5 * SECOND);
+    replace_nodes(&mut cluster, &holders[3..]);
+    cluster.run_for(60 * SECOND);
+    for holder in holders {
+        let recovery = get_recovery(&cluster, holder);
+        assert!(recovery.is_complete && !recovery.is_catalog_unchecked, "{holder}: {recovery:?}");
+    }
+}
+
 #[test]
 fn partly_erased_key_permits_the_retirement_of_two_dead_holders() {
     let (mut cluster, [first, .., second]) = start_with_two_remaining_shares();
@@ -597,6 +618,37 @@ fn destruction_from_before_a_restart_waits_for_another_period() {
         } else {
             cluster.run_for(30 * SECOND);
             assert_eq!(count_shares(&cluster, key_id), 0);
+        }
+    }
+}
+
+/// P10: the disks can be restored ones, which have lost a cancellation. A second restart adds no period.
+#[test]
+fn pending_erasure_waits_for_another_period_after_a_restart_of_three_holders() {
+    for (restarted_count, is_cancelled) in [(5, true), (5, false), (3, false), (2, false)] {
+        let (mut cluster, key, key_id, holders) = start_with_log();
+        assert!(cluster.publish_proposal(&cluster.propose_schedule(key_id, WAITING_PERIOD)));
+        cluster.run_for(2 * WAITING_PERIOD);
+        cluster.partition_nodes(&holders[..1]);
+        cluster.run_for(10 * SECOND);
+        cluster.set_key_status(key_id, KeyStatus::Destroyed);
+        cluster.run_for(10 * SECOND);
+        let restart_nodes = |cluster: &mut Cluster| {
+            holders[..restarted_count].iter().for_each(|holder| cluster.restart_node(*holder));
+            cluster.heal_partitions();
+            cluster.run_for(WAITING_PERIOD / 2 - 10 * SECOND);
+        };
+        restart_nodes(&mut cluster);
+        restart_nodes(&mut cluster);
+        let expected_count = if restarted_count < 3 { 0 } else { 5 };
+        assert_eq!(count_shares(&cluster, key_id), expected_count, "{restarted_count} restarts");
+        if is_cancelled {
+            cluster.set_key_status(key_id, KeyStatus::Enabled);
+            cluster.run_for(WAITING_PERIOD);
+            cluster.sign_with_key(holders[0], &key).unwrap();
+        } else {
+            cluster.run_for(40 * SECOND);
+            assert_eq!(count_shares(&cluster, key_id), 0, "{restarted_count} restarts");
         }
     }
 }

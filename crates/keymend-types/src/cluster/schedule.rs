@@ -5,6 +5,7 @@
 //!
 //! P10: a destruction is *late* at a node whose process started after its submission, as after a restore.
 //! A cancellation can then be lost too, so the node also counts the period from its receipt of the destruction.
+//! The first start with an erasure that is due counts as such a receipt.
 
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +117,20 @@ impl ClusterState {
         let unix_ms = if is_late { unix_ms } else { 0 };
         self.schedule_receipts.insert_value(change, unix_ms);
         Some(ScheduleReceipt { change, unix_ms })
+    }
+
+    /// P10: makes the winning destruction of `key_id` late at `unix_ms`, unless it already is or has no
+    /// receipt. Returns the new receipt.
+    pub fn renew_destruction_receipt(
+        &mut self,
+        key_id: &KeyId,
+        unix_ms: u64,
+    ) -> Option<ScheduleReceipt> {
+        let change = self.find_destruction_change(key_id)?;
+        (self.schedule_receipts.get(&change) == Some(&0)).then(|| {
+            self.schedule_receipts.insert_value(change, unix_ms);
+            ScheduleReceipt { change, unix_ms }
+        })
     }
 
     /// Returns whether this node has known of the present schedule of `key_id` for its whole period,
