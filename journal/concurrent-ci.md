@@ -72,6 +72,8 @@ but the 1,200 seeds of `cargo test` would miss it after 3% of all changes. An ac
 
 `.ci/withdrawals` had become the longest step, with 14 minutes on 32 idle cores. Most of that is waiting, such as the 3 s after each start of a gateway.
 It now runs one pytest-xdist worker for each 8 cores, and none below that. Each worker has its own cluster. A test of the gateway has its own chain, co-signer and history, so any worker takes it.
-The other tests of a file share fixtures, and stay in one worker in their order. No limit, delay or workload changed.
+The other tests of a file share fixtures, and stay in one worker in their order. Each worker keeps the order of a sequential run. No limit, delay or workload changed.
 
-Four workers on 4 cores of a busy machine took 248 s. That run found a race in `test_changed_repetition_after_a_restart_replaces_a_refused_payment`, which read a balance before anvil had mined. It now waits for the receipt.
+With pytest 9.2, pytest-xdist 3.8 silently ignores these groups. A run with 4 workers passed their tests by chance, and two runs with 8 split the stages of `test_recovery.py`. Version 3.9 keeps the groups.
+
+The first run also found a race in `test_changed_repetition_after_a_restart_replaces_a_refused_payment`, which read a balance before anvil had mined. It now waits for the receipt.

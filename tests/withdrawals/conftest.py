@@ -13,12 +13,10 @@ from local_cluster import TIMEOUT_S
 from processes import NAMESPACE, Cluster, start_anvil
 
 
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
+def pytest_itemcollected(item):
     """A test with `service` has its own chain. A file's other tests run in order, in one worker."""
-    for item in items:
-        if "service" not in item.fixturenames:
-            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+    if "service" not in item.fixturenames:
+        item.add_marker(pytest.mark.xdist_group(item.path.stem))
 
 
 @pytest.fixture(scope="session", autouse=True)
