@@ -10,6 +10,7 @@ That covers a new anvil process. But `anvil_reset` kept the genesis hash in 3 of
 
 **No fix is possible** for the wait after such a reset without mining. The gateway sees the same genesis block, count and lookup as beside a node that has dropped a payment, or lags.
 There, the earlier transaction can still replace the new one, so an acknowledgement before a block would be wrong. The message says to delete the file.
+`test_payment_after_a_reset_with_one_genesis_block_needs_no_block` is expected to fail. It uses `evm_revert`, because the first `anvil_reset` after a transaction changed the base fee of block 0, and so its hash.
 
 **Cost.** One request for each account and process. Each reset with one genesis block adds a lookup to a payment with a reused nonce. Format 3, which was never released, has one more column.
 

@@ -8,4 +8,7 @@
 
 **Cost.** The file can lack that hash.
 
-**Test.** `test_regular_stop_answers_a_payment_while_the_history_is_locked`.
+Since [the mark follows the response](unsent-response-counted-as-reported.md), only a refusal waits for its write.
+
+**Test.** `test_regular_stop_answers_a_payment_while_the_history_is_locked` fails if a payment's response waits for the file. It also requires a regular exit, and that the successor does not pay an equal call.
+`test_regular_stop_answers_a_refusal_while_the_history_is_locked` fails without the bound on a refusal's wait. Both were checked against builds with those faults.

@@ -16,7 +16,16 @@ two that distrust a lagging lookup below the count, one that gives no second cal
 Two tests that kill the gateway at that moment and expect a new payment now wait for the mark first; one of them failed without that.
 After a restart, a call with its own nonce that equals a transaction of the file, which the node has, gets `nonce_used` with `transaction_id` instead of that hash. `data.transaction` still gets the hash.
 
-**Open.** A response that is lost after the gateway has handed it to the connection cannot be told from one that arrived, and the next equal call is a new payment.
+**Open.** Both need a field that identifies a new call, which `eth_sendTransaction` has only in its nonce.
+
+*A kill directly after a response:* `test_kill_directly_after_a_response_refuses_no_equal_withdrawal` is expected to fail. The response and the mark are two system calls, and a kill can fall between them.
+The successor then has the same file and the same call in two runs: in one the caller has the hash and wants a second payment, and in the other it has none. With the mark first, which was the old code, the second run pays twice.
+So the two tests that wait for the mark had required the order that pays twice. `test_regular_stop_directly_after_a_response_refuses_no_equal_withdrawal` repeats their calls without the wait, with a regular stop, where the gateway can keep that promise.
+
+*A response that is lost* after the gateway has handed it to the connection: `test_new_call_after_a_lost_response_with_a_hash_pays_once` is expected to fail. Behind a proxy, even the TCP acknowledgement arrives,
+so the gateway sees exactly a second withdrawal with equal fields. An attempt gave one `nonce_used` for each equal transaction that was reported but still pending. That test then passed,
+but the second of three equal withdrawals within one block was refused without any fault (`test_equal_withdrawal_beside_a_pending_one_is_a_new_payment`), which breaks ordinary callers.
+From reading, it also pays twice if the block arrives between the caller's lookup and its call. It was undone.
 The file's write follows the socket's by the order of tokio's tasks, which is no guarantee; a kill between the two would act like that loss.
 
 **Test.** `test_unsent_response_reports_no_equal_transaction`. `test_nonce_model.py` now stalls the syncs after an accepted send, kills a gateway that does not answer, and then looks only in the blocks.

@@ -11,6 +11,7 @@ An attempt that adds a lower input still counts again. Joining all transactions 
 The fix changed the key of a Bitcoin row, so a PSBT that the unreleased 144918aa has signed counts again when it is repeated. One that 0.2.0-alpha.4 has signed counts once.
 
 **No fix is possible** for the rest. In each case, the co-signer cannot distinguish an honest client from a thief, so it counts the amount, which loses no funds.
+`test_request_that_meets_a_freeze_does_not_use_up_the_limit` is expected to fail.
 
 | Attempt | The thief's run with the same messages |
 |---|---|

@@ -582,6 +582,15 @@ def test_equal_withdrawals_without_a_fault_are_all_paid(service):
     assert service.chain.eth.get_balance(withdrawal["to"]) == 40 * ETHER
 
 
+def test_equal_withdrawal_beside_a_pending_one_is_a_new_payment(service):
+    service.stop_mining()
+    withdrawal = service.build_withdrawal()
+    answers = [service.send_transaction(withdrawal) for _ in range(3)]
+    assert all("result" in answer for answer in answers), answers
+    service.chain.provider.make_request("evm_mine", [])
+    assert service.chain.eth.get_balance(withdrawal["to"]) == 3 * ETHER
+
+
 def test_regular_stop_directly_after_a_response_refuses_no_equal_withdrawal(service):
     withdrawal = service.build_withdrawal()
     service.chain.eth.send_raw_transaction(service.kill_during_send(withdrawal))
