@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::task::{Phase, Task};
 use super::{ANSWER_TIMEOUT, Absence, ReconcileMessage, VersionList};
 use super::{Reconciler, RecoveryResult, RecoveryTimer};
+use crate::api::KeyState;
 use crate::erasure::{ErasureMessage, is_foreign_destroyed_key};
 use crate::event::Event;
 use crate::flow::RequestStamp;
@@ -144,6 +145,7 @@ impl Reconciler {
             .get_latest(&key_id)
             .into_iter()
             .for_each(|entry| task.insert_known_entry(entry));
+        let has_late_records = !task.late_records.is_empty();
         let late_records = std::mem::take(&mut task.late_records).into_values();
         late_records.for_each(|certified| task.insert_known_record(certified));
         task.views.iter_mut().for_each(|(_, view)| view.is_fresh = false);
@@ -153,6 +155,9 @@ impl Reconciler {
             .iter()
             .map(|(version, known)| (*version, known.certificate.get_stage()))
             .collect();
+        if has_late_records {
+            self.record_certified_gap(context, key_id);
+        }
         self.round_count += 1;
         let round = self.round_count;
         let awaited: BTreeSet<_> = self
@@ -366,12 +371,18 @@ impl Reconciler {
             let mut records = task.records.iter();
             let settled =
                 records.rfind(|(_, known)| known.certificate.get_stage() == Stage::Settled);
-            if settled.is_some_and(|(version, known)| {
-                known.record.holders.contains(&context.id)
-                    && entry.is_none_or(|entry| entry.find_version(&version.digest).is_none())
-            }) {
+            if let Some((&version, known)) = settled
+                && known.record.holders.contains(&context.id)
+                && entry.is_none_or(|entry| entry.find_version(&version.digest).is_none())
+            {
                 (task.is_settled, task.has_verified_gap) = (true, true);
                 task.has_shown_versions = false;
+                // K4: these states delay no recovery, and the row of a known version changes no state.
+                if matches!(task.state, KeyState::Recovered | KeyState::Uncompared)
+                    && Some(version) > entry.and_then(|entry| entry.get_floor())
+                {
+                    task.state = KeyState::Pending;
+                }
             }
         });
     }

@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use keymend_crypto::Scheme;
-use keymend_protocol::NodeId;
 use keymend_protocol::api::KeyState;
 use keymend_protocol::api::Operation;
 use keymend_protocol::cluster::Record;
@@ -14,7 +13,8 @@ use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::{InventoryPage, ReconcileMessage};
 use keymend_protocol::repair::RepairMessage;
 use keymend_protocol::settle::Step;
-use keymend_sim::{Cluster, ClusterOptions, Verdict};
+use keymend_protocol::{KeyId, NodeId};
+use keymend_sim::{Cluster, ClusterOptions, Disk, Verdict};
 
 use crate::moves::set_move_rate;
 use crate::retirement::{can_retire, list_blockers_without};
@@ -604,4 +604,79 @@ fn recovery_is_incomplete_while_a_silent_coordinator_can_settle_a_creation() {
     cluster.heal_partitions();
     cluster.wait_until("the share is repaired", |cluster| is_settled(cluster, replacement));
     assert!(!was_undiscovered, "a complete recovery has not discovered a late creation");
+}
+
+/// Restores `node_id` to `backup`, which lacks the settled version of `key_id`. The inventories omit
+/// the key, as those of restored peers do. One holder then shows that version in a running round.
+fn assert_certificate_ends_completion(
+    mut cluster: Cluster,
+    (node_id, backup): (NodeId, &Disk),
+    key_id: KeyId,
+    expected_state: KeyState,
+) {
+    let is_running_peer = |holder: &NodeId| *holder != node_id && cluster.is_running(*holder);
+    let peer = cluster.get_holders(key_id).into_iter().find(is_running_peer).unwrap();
+    let has_answered = Rc::new(Cell::new(false));
+    let set_hook = |cluster: &mut Cluster, answering_peer: Option<NodeId>| {
+        let has_answered = has_answered.clone();
+        cluster.set_frame_hook(move |sender, recipient, frame| {
+            match &mut frame.message {
+                _ if recipient != node_id => {}
+                Message::Reconcile(ReconcileMessage::Page(page)) => page.keys.clear(),
+                Message::Reconcile(ReconcileMessage::View(_)) if answering_peer == Some(sender) => {
+                    has_answered.set(true)
+                }
+                Message::Reconcile(ReconcileMessage::View(_)) | Message::Catalog(_) => {
+                    return Verdict::Drop;
+                }
+                _ => {}
+            }
+            Verdict::Deliver
+        })
+    };
+    set_hook(&mut cluster, None);
+    cluster.restore_disk(node_id, backup);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.inject_message(peer, node_id, ReconcileMessage::Changed(key_id)));
+    cluster.run_for(10 * SECOND);
+    assert!(get_recovery(&cluster, node_id).is_complete);
+    assert_eq!(get_key_state(&cluster, node_id, key_id), expected_state);
+    set_hook(&mut cluster, Some(peer));
+    assert!(cluster.inject_message(peer, node_id, ReconcileMessage::Changed(key_id)));
+    cluster.wait_until("the holder answers", |_| has_answered.get());
+    cluster.run_for(SECOND / 20);
+    assert_eq!(get_key_state(&cluster, node_id, key_id), KeyState::Pending);
+    assert!(!get_recovery(&cluster, node_id).is_complete);
+    cluster.clear_frame_hook();
+    for stopped in cluster.list_nodes() {
+        if !cluster.is_running(stopped) {
+            cluster.restart_node(stopped);
+        }
+    }
+    cluster
+        .wait_until("the key is repaired", |cluster| get_recovery(cluster, node_id).repaired == 1);
+}
+
+#[test]
+fn certificate_of_a_missing_version_makes_a_recovered_key_pending_at_once() {
+    let (mut cluster, _, key_id, [node_id, ..]) = start_with_key(5);
+    let backup = cluster.snapshot_disk(node_id);
+    refresh_and_settle(&mut cluster, key_id);
+    assert_certificate_ends_completion(cluster, (node_id, &backup), key_id, KeyState::Recovered);
+}
+
+/// The backup has only a forwarding record, and the key has since moved back.
+#[test]
+fn certificate_of_a_missing_version_makes_an_uncompared_key_pending_at_once() {
+    let (mut cluster, _, key_id, [node_id, ..]) = start_with_key(6);
+    cluster.change_layout(&[], &[node_id]);
+    cluster.run_for(10 * SECOND);
+    assert!(list_versions(&cluster, node_id, key_id).is_empty());
+    let backup = cluster.snapshot_disk(node_id);
+    cluster.change_layout(&[node_id], &[]);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_versions(&cluster, node_id, key_id), [(3, Stage::Settled)]);
+    let peers = cluster.get_holders(key_id).into_iter().filter(|holder| *holder != node_id);
+    peers.take(2).for_each(|peer| cluster.crash_node(peer));
+    assert_certificate_ends_completion(cluster, (node_id, &backup), key_id, KeyState::Uncompared);
 }
