@@ -26,4 +26,25 @@ The limit bounds only an entry's size, and the checks of an admitted version are
 ## A further seed
 
 Seed 1000203064514 fails K6 at 53fe5e3f, with this fix. Four holders of a key and another node are restored, and 4 other nodes stop for 106 s. After their return, the fifth holder has the row's version and 5 committed ones above it.
-Restored holders have an older settled version and some of the committed ones, and stay `blocked` with `VersionLacksHelpers`. No version settles within 150 s. Only that last report was read: the cause is unknown, and no fix was tried.
+Restored holders have an older settled version and some of the committed ones, and stay `blocked` with `VersionLacksHelpers`. No version settles within 150 s. The limits are again 4 and 1, and half of the frames are up to 1.5 s late.
+
+**Cause,** from a log of every refusal. All 5 holders had the highest version. Two of them had evicted their prepared share of it and repaired it, so they demanded a new dealing (V7).
+The fifth holder would have confirmed that version, so the second part of the fix gave it no room for it, and it refused every dealing. Each lower version with 3 shares had another holder that had repaired it.
+
+**Fix.** A holder also counts the unsettled versions up to the dealing's parent as replaced. A coordinator deals from an unsettled version only if that has 3 shares and still must be superseded, which is all that shows another holder's repair.
+The other conditions stay: at most 4 more versions, and only for a fellow holder that supersedes or moves the key. This applies only while no other layout has unsettled versions.
+
+**Argument (V7).** Admission only bounds an entry's size. The checks that keep an older dealing from undoing a refresh precede it, and they and the confirmation are unchanged. No share is erased.
+A corrupt holder can now reach 32 versions in the first layout instead of 28, as it could through repairs. Further layouts then get 12, 6 and 4 each, instead of 14, 7 and 4.
+So a drain still has room, and 6 layouts together still fit into a view of 64 versions. With the further 4 in each layout, 4 layouts would exceed it.
+
+| Variant | The seed, at 53fe5e3f |
+|---|---|
+| More room only if the parent is the highest version | Fails. The first further version lost a race too and had 2 shares, so the next plan had a lower parent |
+| More room for the versions up to the parent | Passes |
+| A holder remembers the lineage of a share that it evicts, and confirms it after its repair | Not built. It changes the rule that protects a refresh, and a restart forgets the lineage anyway |
+
+A patched simulator forced those limits, those delays, a refresh and the restores in each of the seeds 0 to 1,499. One seed failed K6 without the fix, and none with it. Both results precede the condition about other layouts.
+The limit above remains: with the defaults, it takes over 28 dealings of one key that all 5 holders have prepared and that did not settle.
+
+**Test.** `limits::key_converges_when_a_holder_at_the_limit_would_confirm_what_another_has_repaired` timed out without the fix.

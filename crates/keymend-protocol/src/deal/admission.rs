@@ -78,7 +78,12 @@ impl Candidate {
         let committed = in_layout.iter().filter(|held| held.certificate.is_some());
         let committed_count = committed.clone().count();
         // V7: repairs pass no admission, and must not take the room of the dealing that they require.
-        let replaced = committed.filter(|held| self.can_use_reserve && needs_replacement(held.id));
+        // Another holder's repair shows only as an unsettled parent, which has 3 shares and is superseded.
+        // That counts in one layout only, so the layouts together stay within the length of a view.
+        let is_superseded = |id: VersionId| id <= self.lineage.parent && elsewhere.is_empty();
+        let replaced = committed.filter(|held| {
+            self.can_use_reserve && (needs_replacement(held.id) || is_superseded(held.id))
+        });
         let allowance = allowance + replaced.count().min(MIN_LAYOUT_ALLOWANCE);
         // A prepared version needs no further admission to become committed, so it counts too.
         match allowance.saturating_sub(committed_count) {

@@ -128,16 +128,23 @@ fn key_converges_when_its_holders_together_have_more_refreshes_than_the_limit() 
 /// V3, V7: the highest version has one share, and its holder refuses every further dealing.
 #[test]
 fn key_converges_through_a_lower_version_when_a_holder_is_at_the_limit() {
-    assert_convergence_at_the_version_limit(false);
+    assert_convergence_at_the_version_limit(None);
 }
 
 /// V7: that holder also refuses to confirm any of its versions, because it has repaired one.
 #[test]
 fn key_converges_when_repairs_have_taken_a_holder_to_the_limit() {
-    assert_convergence_at_the_version_limit(true);
+    assert_convergence_at_the_version_limit(Some(0));
 }
 
-fn assert_convergence_at_the_version_limit(has_repaired_rival: bool) {
+/// V7: all holders have the highest version. One that has repaired it demands the new dealing.
+#[test]
+fn key_converges_when_a_holder_at_the_limit_would_confirm_what_another_has_repaired() {
+    assert_convergence_at_the_version_limit(Some(1));
+}
+
+/// The holder at index 0 has 4 unsettled versions. The one at `repaired_index` has repaired a rival.
+fn assert_convergence_at_the_version_limit(repaired_index: Option<usize>) {
     let limits = Limits { committed_versions_per_key: 4, ..Limits::default() };
     let (mut cluster, key_ids) = start_with_keys(limits, 1);
     let (key_id, holders) = (key_ids[0], cluster.get_holders(key_ids[0]));
@@ -150,7 +157,7 @@ fn assert_convergence_at_the_version_limit(has_repaired_rival: bool) {
             entry.versions.extend(first.iter().filter(|_| index == 0).map(|held| (*held).clone()));
             entry.versions.extend(common.get(index).cloned());
             entry.versions.sort_by_key(|held| held.id);
-            entry.has_repaired_rival = has_repaired_rival && index == 0 && !common.is_empty();
+            entry.has_repaired_rival = repaired_index == Some(index) && !common.is_empty();
             cluster.restore_disk(holders[index], &disk);
         }
         cluster.wait_until_ready();
@@ -175,13 +182,14 @@ fn assert_convergence_at_the_version_limit(has_repaired_rival: bool) {
     drop_messages(&mut cluster, |_, _, message| {
         matches!(get_step(message), Some(Step::Confirm(_)))
     });
+    let lowest = (repaired_index == Some(1)).then(|| commit_refresh(&mut cluster));
     let [first, second] = [(); 2].map(|()| commit_refresh(&mut cluster));
     restore_disks(&mut cluster, &[&second], &[]);
     let common = wait_for_commit(&mut cluster, false);
-    let highest = commit_refresh(&mut cluster);
-    assert!(highest.id > common[0].id);
+    let further = lowest.unwrap_or_else(|| commit_refresh(&mut cluster));
+    assert_eq!(further.id < common[0].id, repaired_index == Some(1));
     cluster.clear_frame_hook();
-    restore_disks(&mut cluster, &[&first, &second, &highest], &common);
+    restore_disks(&mut cluster, &[&first, &second, &further], &common);
     cluster.wait_until("one version remains", |cluster| {
         holders.iter().all(|holder| {
             matches!(list_versions(cluster, *holder, key_id)[..], [(_, Stage::Settled)])
