@@ -165,10 +165,15 @@ impl Handover {
     }
 
     /// Scans again if one of `rows`, which this node has just learned, needs a handover.
+    ///
+    /// A row above a forwarding record needs none: that record's row already keeps the key known.
     pub(super) fn record_new_rows(&mut self, context: &Context, rows: &[Row]) {
         let entries = context.keys.get_entries();
         let is_selected = |row: &Row| {
-            self.selection.find_layout_index(context.id, entries.get(&row.key_id), row).is_some()
+            let entry = entries.get(&row.key_id);
+            let forwarded = entry.filter(|entry| has_forwarding_record(entry));
+            forwarded.and_then(PackedEntry::get_floor).is_none_or(|floor| !row.is_above(floor))
+                && self.selection.find_layout_index(context.id, entry, row).is_some()
         };
         self.needs_scan = self.needs_scan || rows.iter().any(is_selected);
     }

@@ -183,3 +183,25 @@ fn handover_of_several_batches_ends_with_every_row() {
         assert!((6..=10).filter(has_row).count() >= 3, "{row:?}");
     }
 }
+
+/// L4: the new holders announce each refresh to the former ones, whose handover has ended.
+#[test]
+fn refreshes_of_moved_keys_block_no_retirement() {
+    for drains_old_nodes in [false, true] {
+        let mut cluster = Cluster::with_node_count(6);
+        let key_ids =
+            Vec::from_iter((0..8).map(|_| cluster.create_key(Scheme::Ed25519).record.key_id));
+        let drained = if drains_old_nodes { cluster.list_nodes() } else { Vec::new() };
+        let added = [(); 6].map(|()| cluster.add_node());
+        cluster.change_layout(&added, &drained);
+        cluster.run_for(20 * SECOND);
+        for key_id in key_ids {
+            refresh_and_settle(&mut cluster, key_id);
+            for _ in 0..30 {
+                let blockers = list_blockers_without(&cluster, &[]);
+                assert!(blockers.is_empty(), "drains_old_nodes {drains_old_nodes}: {blockers:?}");
+                cluster.run_for(SECOND / 10);
+            }
+        }
+    }
+}
