@@ -79,6 +79,17 @@ impl Context {
         self.keys.erased.find_in_force(key_id).is_some()
     }
 
+    /// L4: returns whether this node is drained, and has a suspended share that it erases at the end of
+    /// its own count of the waiting period, or now. A retirement would remove its disk with that share.
+    pub(crate) fn is_drained_with_suspended_share(&self) -> bool {
+        let awaits_erasure = |(key_id, held): (&KeyId, &HeldCertificate)| {
+            held.suspended.as_ref().is_some_and(|entry| !entry.versions.is_empty())
+                && (self.awaits_own_count(key_id) || self.can_erase_key(key_id))
+        };
+        self.cluster.get_newest_layout().is_some_and(|newest| newest.find_cell(self.id).is_none())
+            && self.keys.erased.0.iter().any(awaits_erasure)
+    }
+
     /// K4: returns the certificate of `key_id`, if the node has nothing else of that key. It still shows
     /// an erasure after a cancellation that came too late.
     pub(crate) fn find_sole_certificate(&self, key_id: &KeyId) -> Option<&Arc<ErasureCertificate>> {

@@ -442,3 +442,46 @@ fn blockers_name_the_cut_link_of_each_drained_node() {
         assert!(blocker.is_some_and(|text| text.contains("no link to node 1")), "{blockers:?}");
     }
 }
+
+const WAITING_PERIOD: std::time::Duration = std::time::Duration::from_secs(200);
+
+/// Moves and erases a key, restores `restored_count` former holders to before that, and drains them.
+/// The certificate suspends their shares, which then await those nodes' own count of the period (T7).
+fn drain_restored_holders_of_an_erased_key(restored_count: usize) -> (Cluster, KeyId) {
+    let (mut cluster, key, key_id, former_holders) = start_with_key(5);
+    cluster.wait_until_settled(&key);
+    let restored = &former_holders[..restored_count];
+    let backups = crate::mixed_backups::take_backups(&cluster, restored);
+    let added = [(); 7].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &[]);
+    cluster.wait_until("the key has moved", can_retire);
+    cluster.retire_old_layouts();
+    let schedule = cluster.propose_schedule(key_id, WAITING_PERIOD);
+    assert!(cluster.publish_proposal(&schedule));
+    cluster.run_for(WAITING_PERIOD + 20 * SECOND);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(count_shares(&cluster, key_id), 0);
+    crate::mixed_backups::restore_disks(&mut cluster, &backups);
+    cluster.change_layout(&[], restored);
+    assert_eq!(count_shares(&cluster, key_id), restored_count);
+    (cluster, key_id)
+}
+
+fn count_shares(cluster: &Cluster, key_id: KeyId) -> usize {
+    cluster.list_nodes().into_iter().map(|id| list_shares(cluster, id, key_id).len()).sum()
+}
+
+#[test]
+fn retirement_removes_no_three_restored_shares_of_an_erased_key() {
+    let (mut cluster, key_id) = drain_restored_holders_of_an_erased_key(3);
+    assert!(cluster.run_until(WAITING_PERIOD + 60 * SECOND, can_retire));
+    assert!(count_shares(&cluster, key_id) < 3, "the retirement removes 3 shares");
+}
+
+#[test]
+fn two_restored_shares_of_an_erased_key_delay_no_retirement() {
+    let (mut cluster, key_id) = drain_restored_holders_of_an_erased_key(2);
+    assert!(cluster.run_until(20 * SECOND, can_retire), "{:?}", list_blockers(&cluster));
+    assert_eq!(count_shares(&cluster, key_id), 2);
+}
