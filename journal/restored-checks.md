@@ -24,13 +24,24 @@ The checks of the audit log, of `io_uring`, of the reseal and of single seeds ha
 | `pools_grow_during_an_outage` went from 500 to 200 signatures/s | The product is weaker [on purpose](three-holder-cost.md): at 500/s the pools reach 262 signatures, not 800. The former load is back in `pools_of_a_hot_key_grow_during_an_outage_and_delay_no_request`, which also allows no wait for a refill |
 | `paces_the_setups_that_no_request_needs` reports busy cores first | Its bound is unchanged. The former test required pauses on idle cores, where they protect no signature and [delay readiness](zone-readiness.md), so it was wrong about R9 |
 | `announced_move_needs_no_attestation_of_other_witnesses` got a second more | That relaxed only its lower bound, by the tick that sends attestations. Both versions counted before other witnesses would be asked for the last keys, so it now counts again 10 s later |
+| `round_is_fast_if_every_catalog_lacks_many_scattered_rows` used first starts | `round_is_fast_after_a_restart_if_every_catalog_lacks_many_scattered_rows` allows real restarts 3.5 s: their wait, and the former 1 s |
+| The simulator accepted `started_without_voters` in any cluster with several cells | Once every node returns and the last delayed frame has arrived, a start may raise it only if no majority of the voters was running and approved. Earlier starts still may. With nodes that neither dial nor await the voters, 1 of 600 seeds now fails |
 | The full run of the mutations needed another script | `mutations/run` works: at a load of 200 on 32 cores, 5 minutes for the first build, and 13 to 37 s for each of 8 mutations. That extrapolates to 3 hours or more for all 741 in one job. No full run was made |
 
 ## An omitted layout before entry 0
 
 A rotation omits a layout in a cluster without a log, and 4 of a cell's 6 nodes are restored to before both. They answer `key_not_found` for a key of that layout.
 Without a log an omitted change does not spread, so they are a [restored majority](key-catalog.md#the-limit) that no peer can inform: a peer's word has the bytes of a forgery by the retired keys.
-Any committed change starts the log and ends this. No fix was built. `key_of_an_omitted_layout_is_not_denied_by_restored_holders_without_a_log` expects the failure.
+Any committed change starts the log and ends this. `key_of_an_omitted_layout_is_not_denied_by_restored_holders_without_a_log` expects the failure.
+
+Two prototypes withheld the denial without a new message, and were undone:
+
+| A read is denied only if | Result |
+|---|---|
+| every responsive cell peer reports a checked catalog | The test still fails, because the informed peers report that too |
+| every responsive holder has denied the key | The test passes, since the fifth holder is informed. But `abandoned_creation_frees_its_name` fails: a holder with an abandoned creation never denies, so its name gives `unavailable` |
+
+By reading, the second also lets one corrupt holder block every denial of its seeds, and the same denial returns if the fifth holder is down or restored too.
 
 ## ECDSA and the SDK in random seeds
 

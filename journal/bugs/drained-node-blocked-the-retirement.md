@@ -16,3 +16,4 @@ If it has not found that yet, the key is as exposed as on a stopped node.
 
 **Tests.** `drained_node_with_a_stalled_disk_permits_the_retirement` was the expected failure. `drained_node_with_a_cut_link_permits_the_retirement_only_after_the_move` is new.
 `blocker_names_the_remedy_for_a_drained_node_that_cannot_erase` asserted the refusal, and now does so only while the unreachable holder is down.
+`blocker_names_the_remedy_for_a_drained_node_with_a_stalled_disk` is its former second case, beside 2 stopped holders.

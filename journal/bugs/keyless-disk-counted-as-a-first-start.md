@@ -16,6 +16,10 @@ which needs a serving majority. The member that dials the voters is the lowest o
 **Cost.** A whole cell without keys now restarts like one with keys. A node that restarts while all its serving peers are new and have unfinished rounds starts 0.5 s later, or 2.5 s without the voters.
 
 **Limits.** A copy of a directory from before its node's approval or first start is the same as a first start. A member whose approval the others had stored, and which starts for the first time beside their restart, still ends their wait.
-Telling it apart needs a field in the heartbeat.
+Telling it apart needs a field in the heartbeat. `restored_earlier_cell_without_approvals_omits_no_key_while_the_added_nodes_connect` and `first_start_of_a_member_does_not_end_the_wait_for_the_voters` expect these two failures.
+
+**Tried.** A prototype applied both waits to every start. Both of those tests then passed, but 22 of the 63 others that ran failed.
+Every new cluster then refuses named creations and listings for its first 2.5 s, the first cell of a new cluster waits for the others and can raise a false alarm, and added nodes count as restored.
+It was undone: it costs every installation, and a partition of over 2.5 s still gives the same wrong answers. A node cannot apply the waits selectively, since such a directory has the bytes of a first start.
 
 **Tests.** `keyless_member_does_not_end_the_wait_for_the_voters`, `restored_earlier_cell_without_keys_omits_no_key_while_the_added_nodes_connect`, and `first_start_of_a_cell_does_not_wait_for_the_voters` for the cost.

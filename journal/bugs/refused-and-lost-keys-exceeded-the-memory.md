@@ -19,4 +19,4 @@ After 3 lost disks it was 492 MB. That is within the script's tolerance of 10%, 
 
 **Not changed.** A lost key keeps its task, because listings, restores and salvages read its certificate. It needs about twice the memory of a share.
 
-**Tests.** `refused_keys_wait_without_tasks_and_resume_together` and `unrecoverable_key_needs_less_than_three_kib`.
+**Tests.** `refused_keys_wait_without_tasks_and_resume_together` and `unrecoverable_key_needs_less_than_three_kib`. `unrecoverable_key_needs_no_more_memory_than_a_share` expects the remaining failure.

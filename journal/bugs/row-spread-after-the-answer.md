@@ -18,6 +18,9 @@ Every 250 ms the coordinator asks all 5 holders again, so 2 corrupt ones withhol
 
 **What remains.** A slow or stalled node gets the row after the answer. Beside 3 holders of the previous release, or if one of them coordinates, the row spreads as before. A read can return a key while its creation's answer still waits.
 
+No fix exists for the previous release. Its coordinator answers without a wait, and its holders send no attestation, while a recipient needs 3 holders' word (K2). Only a refusal of all creations during an upgrade would be safe,
+and an upgraded node cannot refuse those that it takes no part in. `key_of_previous_release_holders_survives_their_restore_at_the_instant_of_its_answer` expects that failure, with holders that have the earlier peer format.
+
 **Cost.** Three more one-way delays, one sync, and up to two batch pauses of 1 ms per cell peer. Each node outside the holders syncs once per batch.
 These runs had 12 nodes of the dev profile on 3 cores of an overloaded machine, with and without the wait in turn. They make 200 single creations and a batch of 2,000. The first was the quietest, and the others are mostly noise:
 

@@ -19,6 +19,7 @@ mod tests;
 mod vole;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use keymend_protocol::api::{BlockReason, KeyState};
 
@@ -62,6 +63,8 @@ pub(crate) struct Checker {
     pub(crate) duplicated: NodeSet,
     /// The nodes that the operators have removed. Their disks count as lost, and as stolen.
     removed: NodeSet,
+    /// When the last faults of the network, the disks and the workers end. `Duration::MAX` until that is known.
+    pub(crate) faults_end_at: Duration,
     pub(crate) mistakes: governance::Mistakes,
     /// Every key of which any node has stored a share.
     pub(crate) keys: BTreeMap<KeyId, KeyHistory>,
@@ -165,7 +168,7 @@ impl Checker {
                 self.record_commitment(machine_id, *dealer, *dealing_id);
                 Ok(())
             }
-            Observation::Audited(event) => self.check_audit_event(cluster, node_id, event),
+            Observation::Audited(event) => self.check_audit_event(cluster, machine_id, event),
             Observation::InputHandled if is_current(cluster, machine_id) => {
                 self.check_completion(cluster, node_id)?;
                 self.check_reports(cluster, node_id, changes)
@@ -177,9 +180,10 @@ impl Checker {
     fn check_audit_event(
         &mut self,
         cluster: &Cluster,
-        node_id: NodeId,
+        machine_id: MachineId,
         event: &AuditEvent,
     ) -> CheckResult {
+        let node_id = cluster.get_machine_node_id(machine_id);
         match event {
             AuditEvent::Signed { key_id, version, item_hash, .. } => {
                 self.check_signed_item(node_id, item_hash)?;
@@ -217,7 +221,10 @@ impl Checker {
                     }
                     Alarm::LogFork { .. } if self.mistakes.may_fork => return Ok(()),
                     // T3: this alarm blames nobody. In a single cell, its majority is that of the voters.
-                    Alarm::StartedWithoutVoters { .. } if has_several_cells(cluster, node_id) => {
+                    Alarm::StartedWithoutVoters { .. }
+                        if has_several_cells(cluster, node_id)
+                            && self.can_start_lack_voters(cluster, machine_id) =>
+                    {
                         return Ok(());
                     }
                     Alarm::DuplicateIncarnation { node_id }
@@ -237,6 +244,24 @@ impl Checker {
             _ => {}
         }
         Ok(())
+    }
+
+    /// T3: returns whether faults can have kept a majority of the voters from the start of `machine_id`.
+    fn can_start_lack_voters(&self, cluster: &Cluster, machine_id: MachineId) -> bool {
+        let process =
+            cluster.find_machine_node(machine_id).zip(cluster.find_start_time(machine_id));
+        let Some((node, started_at)) = process.filter(|(_, time)| *time >= self.faults_end_at)
+        else {
+            return true;
+        };
+        let state = node.get_cluster_state();
+        let mut voters = state.get_voters().map(|voters| voters.node_ids).unwrap_or_default();
+        voters.retain(|voter| !state.is_removed(*voter));
+        let is_available = |voter: &&NodeId| {
+            let voter_start = cluster.find_start_time(cluster.get_machine_id(**voter));
+            is_approved(cluster, **voter) && voter_start.is_some_and(|time| time <= started_at)
+        };
+        voters.iter().filter(is_available).count() <= voters.len() / 2
     }
 
     /// P2: what a node reports as recovered is on its disk. P7: a key within the budget is never lost.

@@ -93,6 +93,12 @@ impl Cluster {
         &mut self.machines[machine_id.0]
     }
 
+    /// Returns when the process of `machine_id` started, if it exists and is not paused.
+    pub(crate) fn find_start_time(&self, machine_id: MachineId) -> Option<Duration> {
+        let process = self.find_process(machine_id).filter(|process| !process.is_paused)?;
+        Some(process.started_at)
+    }
+
     pub(super) fn find_process(&self, machine_id: MachineId) -> Option<&Process> {
         self.processes[self.machines[machine_id.0].process_id?.0].as_deref()
     }

@@ -59,6 +59,7 @@ impl Simulation {
 
     fn run_faults(&mut self) -> CheckResult {
         self.is_faulty = true;
+        self.checker.faults_end_at = Duration::MAX;
         let byzantine_nodes = self
             .cluster
             .list_nodes()
@@ -112,6 +113,8 @@ impl Simulation {
     /// P6: every node is up and honest, and the cluster converges by itself.
     pub(super) fn check_healed_cluster(&mut self) -> CheckResult {
         note!(self, "every node returns");
+        self.checker.faults_end_at =
+            self.cluster.get_time() + self.cluster.get_remaining_frame_delay();
         self.interceptor.borrow_mut().byzantine_nodes.nodes = NodeSet::default();
         self.interceptor.borrow_mut().rushing_dealer = None;
         self.cluster.resume_all_machines();

@@ -392,6 +392,49 @@ fn restored_earlier_cell_without_keys_omits_no_key_while_the_added_nodes_connect
     assert_key_remembered(&mut cluster, original[0], key_id);
 }
 
+/// Only the cluster file has the approvals, so these nodes see the same as at their first start.
+#[test]
+#[should_panic(expected = "known issue: directories from before the approvals skip the wait")]
+fn restored_earlier_cell_without_approvals_omits_no_key_while_the_added_nodes_connect() {
+    let (mut cluster, key_id, original, mut backups) = create_key_after_growth();
+    for (_, disk) in &mut backups {
+        (disk.entries, disk.catalog, disk.has_stored_state) = Default::default();
+    }
+    restore_nodes(&mut cluster, &backups, &original);
+    cluster.partition_nodes(&original);
+    cluster.run_for(3 * SECOND / 2);
+    let has_omitted = is_omitted(&mut cluster, original[0], key_id);
+    cluster.heal_partitions();
+    cluster.run_for(10 * SECOND);
+    assert_key_remembered(&mut cluster, original[0], key_id);
+    assert!(!has_omitted, "known issue: directories from before the approvals skip the wait");
+}
+
+/// K1: holders with the peer format of 0.2.0-alpha.4 attest no row, so the answer cannot wait for it.
+#[test]
+#[should_panic(expected = "known issue: holders of the previous release spread a row late")]
+fn key_of_previous_release_holders_survives_their_restore_at_the_instant_of_its_answer() {
+    let (mut cluster, ..) = start_with_key(12);
+    let request = cluster.create_request(build_creation(Scheme::Ed25519));
+    let seed = request.get_placement_seed().unwrap();
+    let holders = cluster.get_holders(KeyId::new(seed, [0; 24]));
+    for holder in holders {
+        cluster.set_peer_format(holder, 7);
+        cluster.restart_node(holder);
+    }
+    cluster.run_for(2 * SPREAD_TIME);
+    let backups = take_backups(&cluster, &holders);
+    let key_id = cluster.execute_key_request(holders[0], request).unwrap().record.key_id;
+    restore_nodes(&mut cluster, &backups, &holders);
+    cluster.run_for(2 * SPREAD_TIME);
+    let outsider = find_outsider(&cluster, &holders);
+    assert_eq!(
+        get_error_code(cluster.get_key(outsider, key_id)),
+        Some(ErrorCode::KeyUnrecoverable),
+        "known issue: holders of the previous release spread a row late"
+    );
+}
+
 /// These nodes see the same as in a cell of 5 that has never grown, and has 2 nodes down.
 #[test]
 #[should_panic(expected = "known issue: an isolated majority of an earlier cell omits a key")]

@@ -116,6 +116,31 @@ fn guard_gets_no_inspection_before_all_shares_are_checked() {
     assert_eq!(inspect_keys(&mut cluster), [None; 2]);
 }
 
+/// The checks of 200 shares take 100 s here, like those of a million on starved cores.
+#[test]
+#[should_panic(expected = "known issue: a guard waits for the checks of all shares")]
+fn guard_gets_an_inspection_within_ten_seconds_of_a_restart_on_starved_cores() {
+    let (mut cluster, _, disk) = start_with_keys();
+    cluster.restore_disk(NODE_ID, &disk);
+    cluster.set_job_time(NODE_ID, SECOND / 2);
+    let is_inspected = |cluster: &mut Cluster| {
+        let (filter, cursor) =
+            (InspectFilter::FewSharesWithout(vec![NodeId(2)]), Default::default());
+        let request = cluster.create_request(Operation::InspectKeys {
+            filter,
+            cursor,
+            limit: 1000,
+            salt: None,
+        });
+        cluster.execute_request(NODE_ID, request).is_ok()
+    };
+    cluster.run_for(10 * SECOND);
+    let is_timely = is_inspected(&mut cluster);
+    cluster.run_for(120 * SECOND);
+    assert!(is_inspected(&mut cluster));
+    assert!(is_timely, "known issue: a guard waits for the checks of all shares");
+}
+
 /// The request precedes the check of the share.
 #[test]
 fn use_of_an_invalid_share_fails_and_the_node_stops_as_usual() {

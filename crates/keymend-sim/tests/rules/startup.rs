@@ -470,3 +470,32 @@ fn stopped_former_holders_block_no_new_name_unless_its_holders_are_restored() {
     }
     assert_eq!(read_name(&mut cluster), [Some(ErrorCode::Unavailable); 5]);
 }
+
+/// The other members have stored the approval of the member that starts for the first time.
+#[test]
+#[should_panic(expected = "known issue: a first start ends the wait of its cell for the voters")]
+fn first_start_of_a_member_does_not_end_the_wait_for_the_voters() {
+    let options = ClusterOptions { node_count: 18, cell_count: 3, ..Default::default() };
+    let mut cluster = Cluster::start(ClusterOptions { has_log: true, ..options });
+    let key = cluster.create_key(keymend_crypto::Scheme::Ed25519);
+    let holders = key.record.holders;
+    let layout = cluster.get_cluster_state().get_newest_layout().unwrap();
+    let cell = layout.find_cell(holders[0]).unwrap();
+    let members = Vec::from_iter(cell.members.iter().map(|member| member.node_id));
+    let new_member = *members.iter().find(|node_id| !holders.contains(node_id)).unwrap();
+    members.iter().for_each(|node_id| cluster.crash_node(*node_id));
+    let revocation = crate::governance::revoke_client(&mut cluster);
+    cluster.submit_changes(find_outsider(&cluster, &members), &[revocation]);
+    cluster.run_for(5 * SECOND);
+    holders.iter().for_each(|node_id| cluster.restart_node(*node_id));
+    let disk = keymend_sim::Disk { has_stored_state: false, ..cluster.snapshot_disk(new_member) };
+    cluster.restore_disk(new_member, &disk);
+    cluster.partition_nodes(&members);
+    cluster.run_for(3 * SECOND / 2);
+    let can_sign = cluster.sign_with_key(holders[0], &key).is_ok();
+    cluster.heal_partitions();
+    cluster.run_for(20 * SECOND);
+    let code = get_error_code(cluster.sign_with_key(holders[0], &key));
+    assert_eq!(code, Some(ErrorCode::Unauthenticated));
+    assert!(!can_sign, "known issue: a first start ends the wait of its cell for the voters");
+}

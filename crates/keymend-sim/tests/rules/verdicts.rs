@@ -220,6 +220,25 @@ fn blocker_names_the_remedy_for_a_drained_node_that_cannot_erase() {
     assert!(cluster.run_until(10 * SECOND, crate::retirement::can_retire));
 }
 
+/// L4: that count is no evidence, so it blocks the retirement beside 2 silent holders.
+#[test]
+fn blocker_names_the_remedy_for_a_drained_node_with_a_stalled_disk() {
+    let (mut cluster, ..) = start_with_key(5);
+    let (drained, added) = (NodeId(5), cluster.add_node());
+    cluster.run_for(5 * SECOND);
+    cluster.change_layout(&[added], &[drained]);
+    cluster.set_disk_step_time(drained, 1000 * SECOND);
+    cluster.run_for(60 * SECOND);
+    assert!(crate::retirement::can_retire(&cluster));
+    [1, 2].into_iter().for_each(|id| cluster.crash_node(NodeId(id)));
+    let blockers = crate::retirement::list_blockers(&cluster);
+    let [_, remedy] = &blockers[..] else { panic!("expected two blockers, got {blockers:?}") };
+    assert!(remedy.contains("are stalled") && remedy.contains("stop node 5"), "{remedy}");
+    cluster.crash_node(drained);
+    cluster.restart_node(NodeId(1));
+    assert!(cluster.run_until(10 * SECOND, crate::retirement::can_retire));
+}
+
 /// X3
 #[test]
 fn share_proof_holds_only_for_its_holder_challenge_and_versions() {

@@ -469,9 +469,19 @@ fn false_counts_delay_no_later_row() {
     assert_eq!(count_rows(&cluster), [10; 6]);
 }
 
-/// A restart during creations leaves each node without other rows. Names wait for the rounds.
+/// A first start has no wait of 2.5 s, which would hide the duration of the round.
 #[test]
 fn round_is_fast_if_every_catalog_lacks_many_scattered_rows() {
+    assert_rounds_with_scattered_rows(false, SECOND);
+}
+
+/// A restart during creations leaves each node without other rows. Names wait for the rounds.
+#[test]
+fn round_is_fast_after_a_restart_if_every_catalog_lacks_many_scattered_rows() {
+    assert_rounds_with_scattered_rows(true, SECOND * 7 / 2);
+}
+
+fn assert_rounds_with_scattered_rows(has_stored_state: bool, timeout: std::time::Duration) {
     const ROW_COUNT: u32 = 10_000;
     let mut cluster = Cluster::with_node_count(12);
     let all_rows = invent_unassigned_rows(&mut cluster, ROW_COUNT);
@@ -481,8 +491,7 @@ fn round_is_fast_if_every_catalog_lacks_many_scattered_rows() {
             index % 10 != 0 || cluster.get_holders(row.key_id).contains(&node_id)
         });
         let rows = Vec::from_iter(rows.map(|(_, row)| row));
-        // The wait of 2.5 s after a restart of the whole cell would hide the duration of the round.
-        let mut disk = Disk { has_stored_state: false, ..cluster.snapshot_disk(node_id) };
+        let mut disk = Disk { has_stored_state, ..cluster.snapshot_disk(node_id) };
         CatalogTable(&mut disk.catalog).raise_rows(rows);
         cluster.restore_disk(node_id, &disk);
     }
@@ -491,7 +500,7 @@ fn round_is_fast_if_every_catalog_lacks_many_scattered_rows() {
         cluster.list_nodes().into_iter().all(|node_id| is_checked(cluster, node_id))
     });
     let duration = cluster.get_time() - start;
-    assert!(duration < SECOND, "the rounds took {duration:?}");
+    assert!(duration < timeout, "the rounds took {duration:?}");
     assert_eq!(count_rows(&cluster), [ROW_COUNT as usize; 12]);
 }
 
