@@ -272,6 +272,7 @@ mod tests {
             ),
             ("node_id,zone\n1,\"a\n2,b\n", "column 2 contains further rows"),
             ("node_id,zone\n1,\"a\n2,\"b\"\n3,c", "column 2 contains further rows"),
+            ("node_id,zone\n1,\"a\nb\"", "remove its line breaks"),
             ("node_id,zone\n,a", "node_id is empty"),
         ] {
             let message = format!("{:#}", parse_text(text).unwrap_err());
