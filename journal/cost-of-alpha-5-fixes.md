@@ -55,6 +55,20 @@ Not timed: moves, slow audit volumes, a million shares, and the ledger's generat
 
 The 32% for creations are within the 15 to 35% of the earlier fixes. The 7% lower CPU time per signature of c59fdaa8 does not show in these runs; the two commits were not compared directly.
 
+## Where the time of creations goes
+
+48 nodes of the test profile on 4 cores, which compilers also used, created 5,000 Ed25519 keys. Each variant of a5e72c22 ran twice, in turn.
+
+| Variant | Duration, s | CPU per key, ms | Of which the event loop |
+|---|---|---|---|
+| Unchanged | 33.1; 34.9 | 24.5; 24.7 | 16.6; 16.6 |
+| [The row is not replicated before the answer](bugs/row-spread-after-the-answer.md) | 17.6; 20.5 | 13.2; 14.5 | 7.6; 8.3 |
+| 4 times the pause between batches of rows | 32.4; 33.2 | 22.6; 22.0 | 14.9; 14.4 |
+
+Release builds took 10.3 ms at a082da2f and 20.4 ms at a5e72c22, in one run each. So the replication is most of the difference, which is larger on these starved cores than on idle ones.
+The size limit of bulk creations is not the cause: the 32% were measured before it. The event loop's profile is flat, with 45% in the kernel.
+Larger batches gained little, and delay each single answer by up to 0.4 s in such a cell. Neither variant was kept; the first can forget a confirmed key.
+
 ## A million shares
 
 `benchmarks/replace_beside_faults.py` ran three times at 8b8c370a on the same kind of machine, with a limit of 2,000 MB for each node. No node exited.

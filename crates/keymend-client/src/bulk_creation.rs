@@ -18,7 +18,7 @@ use crate::{Client, Error, Key};
 
 /// The keys in one call of `create_keys_with_ids`, which splits them among their holders.
 const BATCH_SIZE: usize = 512;
-/// The size of the first batch, and the lowest size limit.
+/// The lowest size limit after the first batch, which has half as many keys.
 const MIN_BATCH_SIZE: usize = 32;
 /// The consecutive batches that go to one cell.
 const BATCHES_PER_CELL: usize = 16;
@@ -77,11 +77,29 @@ impl Window {
     }
 }
 
-/// Returns the keys that take half of `timeout`, if `key_count` keys have taken `duration`.
+/// The most keys in one batch: those that take half of the timeout, plus twice the latency.
 ///
 /// The dealings of a batch share the holders' CPU time. If it exceeds the timeout, none may finish.
-fn compute_size_limit(key_count: usize, duration: Duration, timeout: Duration) -> usize {
-    ((key_count as f64 * (timeout / 2).div_duration_f64(duration)) as usize).max(MIN_BATCH_SIZE)
+struct SizeLimit {
+    key_count: usize,
+    /// Shows how much of a duration is latency, which a smaller batch has too.
+    min_duration: Duration,
+}
+
+impl SizeLimit {
+    fn new() -> Self {
+        Self { key_count: MIN_BATCH_SIZE / 2, min_duration: Duration::MAX }
+    }
+
+    fn record_duration(&mut self, key_count: usize, duration: Duration, timeout: Duration) {
+        self.min_duration = self.min_duration.min(duration);
+        // If `min_duration` is CPU time instead, this adds at most twice the keys of that batch.
+        let factor = (timeout / 2 + 2 * self.min_duration).div_duration_f64(duration);
+        // The small remainder of a batch can be fast without showing that more keys would fit.
+        let min_key_count = if factor >= 1.0 { self.key_count } else { 0 };
+        self.key_count =
+            ((key_count as f64 * factor) as usize).max(min_key_count).max(MIN_BATCH_SIZE);
+    }
 }
 
 /// Decides how long a request ID is retried.
@@ -162,18 +180,15 @@ impl Client {
             let parts = plan_batches(*count, batch_size, &cells);
             batches.extend(parts.into_iter().map(|(count, cell_id)| (*scheme, count, cell_id)));
         }
-        let (mut tasks, mut first_error, mut size_limit) = (JoinSet::new(), None, MIN_BATCH_SIZE);
+        let (mut tasks, mut first_error, mut size_limit) = (JoinSet::new(), None, SizeLimit::new());
         let mut window = Window::new(concurrency.max(1).div_ceil(batch_size));
         loop {
             // After an error, the batches in flight still finish, so that their keys are reported.
             while first_error.is_none()
                 && tasks.len() < window.get_batch_count()
-                && let Some((scheme, count, cell_id)) = batches.pop_front()
+                && let Some((scheme, count, cell_id)) =
+                    take_batch(&mut batches, size_limit.key_count.min(batch_size))
             {
-                if count > size_limit {
-                    batches.push_front((scheme, count - size_limit, cell_id));
-                }
-                let count = count.min(size_limit);
                 let (batch, start) =
                     (create_batch(self.clone(), namespace, scheme, count, cell_id), Instant::now());
                 tasks.spawn(async move { (batch.await, start.elapsed(), count) });
@@ -183,16 +198,33 @@ impl Client {
             };
             let ((keys, error), duration, count) = unwrap_output(result).await;
             // The window counts whole batches. The size limit takes over below one of them.
-            if size_limit >= batch_size {
+            if size_limit.key_count >= batch_size && count > batch_size / 2 {
                 window.record_duration(duration);
             }
             if window.get_batch_count() == 1 {
-                size_limit = compute_size_limit(count, duration, self.timeout);
+                size_limit.record_duration(count, duration, self.timeout);
             }
             keys.into_iter().try_for_each(&mut handle_key)?;
             first_error = first_error.or(error);
         }
     }
+}
+
+/// Removes at most `max_count` keys of one scheme and one cell from the front of `batches`.
+fn take_batch(
+    batches: &mut VecDeque<(Scheme, usize, Option<u32>)>,
+    max_count: usize,
+) -> Option<(Scheme, usize, Option<u32>)> {
+    let (scheme, mut count, cell_id) = batches.pop_front()?;
+    while count < max_count
+        && let Some(next) = batches.pop_front_if(|next| (next.0, next.2) == (scheme, cell_id))
+    {
+        count += next.1;
+    }
+    if count > max_count {
+        batches.push_front((scheme, count - max_count, cell_id));
+    }
+    Some((scheme, count.min(max_count), cell_id))
 }
 
 /// Splits `count` keys into batches, each with its size and its cell.
@@ -319,6 +351,19 @@ mod tests {
             window.get_batch_count()
         });
         assert_eq!(batch_counts, [6, 24, 12, 24]);
+    }
+
+    #[test]
+    fn remainder_joins_the_next_batch_of_its_scheme_and_cell() {
+        let (first, second) = (Scheme::Ed25519, Scheme::Bip340);
+        let mut batches = VecDeque::from([
+            (first, 10, Some(1)),
+            (first, 10, Some(1)),
+            (first, 2, Some(2)),
+            (second, 3, Some(2)),
+        ]);
+        let taken = std::iter::from_fn(|| take_batch(&mut batches, 8));
+        assert_eq!(Vec::from_iter(taken.map(|batch| batch.1)), [8, 8, 4, 2, 3]);
     }
 
     #[test]

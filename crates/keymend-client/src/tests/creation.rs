@@ -200,6 +200,25 @@ async fn bulk_creation_finishes_on_holders_that_are_too_slow_for_a_whole_batch()
     assert_eq!([key_count, seeds.len()], [KEY_COUNT; 2]);
 }
 
+/// Each batch takes over half of the timeout, whatever its size.
+#[tokio::test(start_paused = true)]
+async fn bulk_creation_does_not_take_latency_for_a_lack_of_cpu_time() {
+    const LATENCY: Duration = Duration::from_secs(16);
+    let cluster = MockCluster::start().await;
+    let finish_times = std::sync::Mutex::new(std::collections::BTreeMap::new());
+    cluster.set_script(move |_, request, response| {
+        let (mut times, now) = (finish_times.lock().unwrap(), tokio::time::Instant::now());
+        match now >= *times.entry(request.derive_seed()).or_insert(now + LATENCY) {
+            true => Reply::Answer(response),
+            false => Reply::Refuse(RequestError::new(ErrorCode::Unavailable, "")),
+        }
+    });
+    let (client, start) = (cluster.create_client(), tokio::time::Instant::now());
+    let (counts, accept_key) = ([(Scheme::Ed25519, 400)], |_| Ok::<_, Error>(()));
+    client.create_keys_in_bulk(get_namespace(), &counts, 2048, accept_key).await.unwrap();
+    assert!(start.elapsed() < 6 * LATENCY, "{:?}", start.elapsed());
+}
+
 #[tokio::test(start_paused = true)]
 async fn rejects_an_earlier_version_as_the_result_of_a_refresh() {
     let cluster = MockCluster::start().await;
