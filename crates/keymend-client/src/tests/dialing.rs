@@ -45,6 +45,16 @@ async fn signs_although_the_first_address_drops_packets() {
     client.sign(cluster.build_arguments(1, b"message").0).await.unwrap();
 }
 
+/// A paused process or a proxy without a backend still finishes the TCP handshake.
+#[tokio::test(start_paused = true)]
+async fn signs_although_the_first_address_accepts_and_stays_silent() {
+    let cluster = MockCluster::start().await;
+    let silent_address = SocketAddr::from(([127, 0, 0, 1], 1));
+    let _listener = cluster.network.bind_listener(silent_address);
+    let client = create_named_client(&cluster, &[silent_address], Duration::ZERO);
+    client.sign(cluster.build_arguments(1, b"message").0).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn signs_although_every_handshake_outlasts_the_dial_timeout() {
     let cluster = MockCluster::start().await;
