@@ -11,7 +11,7 @@ use keymend_types::api::{Payload, SignArguments};
 use keymend_types::cluster::KeyStatus;
 use keymend_types::encoding::hash_parts;
 use keymend_types::transfer::{
-    ImportArguments, ImportEntry, ImportKeys, SourceDealing, build_key_tree,
+    ImportArguments, ImportEntry, ImportKeys, SourceDealing, TransferError, build_key_tree,
 };
 use keymend_types::{KeyId, NodeId};
 use rayon::prelude::*;
@@ -102,8 +102,8 @@ pub async fn run_import(
         };
         failed_node_ids.insert(node_id);
         observer.report_warning(&format!(
-            "node_id {node_id} has lost its import key or is silent, so its unfinished keys can need \
-             new dealings"
+            "node_id {node_id} has lost its import key or does not answer this command. Its unfinished \
+             keys need new dealings only if it has restarted"
         ));
         problems = update_progress(observer, client, &mut plan).await?;
     }
@@ -159,7 +159,7 @@ async fn import_keys(
     failed_node_ids: &BTreeSet<NodeId>,
     observer: &dyn Observer,
 ) -> Result<PassResult> {
-    let (import_keys, _) = collect_import_keys(client, &plan.import).await?;
+    let (import_keys, node_failures) = collect_import_keys(client, &plan.import).await?;
     let state = client.get_cluster_state();
     let recipients = ImportKeys::verify_keys(&state, &plan.import, &import_keys)?;
     let silent_voters = find_silent_voters(&state, plan, &import_keys);
@@ -170,7 +170,13 @@ async fn import_keys(
         if let Some(problem) = silent_voters.get(&offset) {
             bail!("{problem}");
         }
-        recipients.select_recipients(&entry.key_id)?;
+        let selection = recipients.select_recipients(&entry.key_id);
+        if let Err(TransferError::MissingImportKey(holder)) = &selection
+            && let Some(failure) = node_failures.get(holder)
+        {
+            bail!("this command cannot get the import key of its holder {failure}");
+        }
+        selection?;
         let dealings = (dealings.get(&entry.key_id).cloned())
             .context("no file has a dealing for the present import keys of its holders")?;
         ensure!(

@@ -8,6 +8,7 @@ use keymend_client::Client;
 use keymend_types::transfer::{Import, ImportKeys, SignedImportKey, TransferOutput, TransferStep};
 use keymend_types::{ImportId, Namespace, NodeId};
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ const MAX_MISSED_POLL_COUNT: usize = 3;
 pub struct StepAnswers {
     pub outputs: Vec<TransferOutput>,
     /// One line for each node that has failed.
-    pub failures: Vec<String>,
+    pub failures: BTreeMap<NodeId, String>,
 }
 
 /// Sends `step` to every approved node. The client needs the step's permission in `namespace`.
@@ -45,7 +46,9 @@ pub async fn ask_all_nodes(
     for (node_id, result) in join_all(node_ids.map(ask_node)).await {
         match result {
             Ok(output) => answers.outputs.push(output),
-            Err(error) => answers.failures.push(format!("node_id {node_id} ({error})")),
+            Err(error) => {
+                answers.failures.insert(node_id, format!("node_id {node_id} ({error})"));
+            }
         }
     }
     answers
@@ -59,7 +62,7 @@ pub fn get_first_namespace(import: &Import) -> Result<Namespace> {
 pub async fn collect_import_keys(
     client: &Client,
     import: &Import,
-) -> Result<(Vec<SignedImportKey>, Vec<String>)> {
+) -> Result<(Vec<SignedImportKey>, BTreeMap<NodeId, String>)> {
     let step = TransferStep::OpenImport(import.compute_id());
     let answers = ask_all_nodes(client, get_first_namespace(import)?, step).await;
     let keys = answers.outputs.into_iter().filter_map(|output| match output {
@@ -99,11 +102,11 @@ pub async fn erase_import_keys(client: &Client, import: &Import) -> Result<()> {
     let mut failures = ask_all_nodes(client, get_first_namespace(import)?, step).await.failures;
     // I2: a node erases its key when it learns of the cancellation, and then refuses this step.
     let cancellation = format!("import_id {import_id} is cancelled");
-    failures.retain(|failure| !failure.contains(&cancellation));
+    failures.retain(|_, failure| !failure.contains(&cancellation));
     let message = format!(
         "these nodes may keep their import keys until they restart, the import expires or \
          `import close` succeeds: {}",
-        format_list(&failures)
+        format_list(failures.values())
     );
     ensure!(failures.is_empty(), AdminError::Incomplete(message));
     Ok(())
@@ -150,7 +153,7 @@ pub async fn open_import(
     let check_keys = || {
         let message = format!(
             "{blocked_count} keys cannot be dealt until their holders answer: {}",
-            format_list(&node_failures)
+            format_list(node_failures.values())
         );
         ensure!(blocked_count == 0, AdminError::Incomplete(message));
         let message = format!("{} keys cannot arrive at present; the others can", failures.len());

@@ -198,6 +198,8 @@ async fn run_stops_sending_the_keys_of_a_holder_that_restarts_meanwhile() {
 async fn run_stops_sending_the_keys_of_a_holder_that_stays_down() {
     let report = kill_holder_during_run(false).await;
     assert!(report.contains("import key") && !report.contains("timeout"), "{report}");
+    // The holder can still have that key, so new dealings need not help.
+    assert!(report.contains("cannot get the import key of its holder node_id 1 ("), "{report}");
 }
 
 /// Returns the report. `import run` reads the dealings from a FIFO, after it has collected the import keys.
