@@ -6,6 +6,11 @@
 
 **Fix.** A row above everything that a lost key's task knows queues its next round at once, in the lane of retries, which delays no repair. The row decides nothing: the round asks the holders as before.
 
-**Limit.** A former holder that shares no cell of an active layout with the new holders gets no row, and waits for its recheck. `former_holders_in_another_cell_stop_reporting_a_restored_key_at_once` expects that failure. The manual now waits with `cluster status --wait`.
+**Another cell.** A former holder that shares no cell with the new holders gets no row, and waited for its recheck. It does see the restore's approval, which disables the key.
+While a restore is open whose layout places a lost, disabled key in a cell without this node, the node rechecks that key every 1 to 2 s. The approval ends the longer backoff. Only the time of a round changes, not what it decides.
 
-**Test.** `former_holders_stop_reporting_a_restored_key_at_once`.
+**Cost.** Up to 10 times the rechecks for those keys, until they arrive or the restore expires or is cancelled. They stay in their lane, within its 1,000 per second. Each change of the cluster state scans the tasks while a restore is open.
+
+**Limit.** By that rate, each 1,000 lost keys of a node add a second to the report. The manual waits with `cluster status --wait`.
+
+**Tests.** `former_holders_stop_reporting_a_restored_key_at_once` and `former_holders_in_another_cell_stop_reporting_a_restored_key_at_once`.

@@ -571,6 +571,7 @@ impl Node {
                 }
                 self.lifecycle.transfers.observe_recovery_set(context);
                 self.catalog.update_layouts(context);
+                reconciler.recheck_restorable_keys(context);
             }
             // The answers to the requests that the closed links have ended come first.
             Event::Fenced => context.actions.push_back(Action::Exit),

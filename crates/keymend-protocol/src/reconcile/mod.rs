@@ -19,6 +19,7 @@ mod inventory;
 mod key_lists;
 mod known_keys;
 mod listing;
+mod open_restores;
 mod page;
 mod parts;
 mod pull;

@@ -7,6 +7,7 @@ use rand::RngExt;
 
 use super::decide::{Decision, Outcome, RoundEvidence, classify_key};
 use super::follow_up::is_drained;
+use super::open_restores::may_be_restored_elsewhere;
 use super::queue::{Lane, URGENT_ROUND_COUNT};
 use super::rollback::is_rollback;
 use super::task::{Phase, Task};
@@ -386,7 +387,8 @@ impl Reconciler {
         }
         let delay = match state {
             KeyState::Abandoned | KeyState::Unrecoverable
-                if task.round_count > URGENT_ROUND_COUNT =>
+                if task.round_count > URGENT_ROUND_COUNT
+                    && !may_be_restored_elsewhere(context, &key_id) =>
             {
                 UNRECOVERABLE_RETRY_DELAY
             }

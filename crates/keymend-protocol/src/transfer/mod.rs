@@ -134,12 +134,7 @@ impl Transfers {
 
     /// I2: erases the import keys of the imports that have expired, or are cancelled or omitted.
     pub(crate) fn expire_import_keys(&mut self, context: &Context) {
-        let is_approved = |import_id: &ImportId| {
-            let import = context.cluster.get_imports().get(import_id);
-            import.is_some_and(|import| context.time.unix_ms < import.expires_at_ms)
-                && !context.cluster.is_import_cancelled(import_id)
-        };
-        self.import_keys.retain(|import_id, _| is_approved(import_id));
+        self.import_keys.retain(|import_id, _| context.is_import_open(import_id));
     }
 
     pub(crate) fn erase_import_keys(&mut self) {
@@ -209,6 +204,15 @@ pub(crate) fn find_import<'a>(
         Some(import) => return Ok(import),
     };
     Err(RequestError::new(code, format!("import_id {import_id} {problem}")))
+}
+
+impl Context {
+    /// Returns whether `import_id` is approved, and has neither expired nor been cancelled.
+    pub(crate) fn is_import_open(&self, import_id: &ImportId) -> bool {
+        let import = self.cluster.get_imports().get(import_id);
+        import.is_some_and(|import| self.time.unix_ms < import.expires_at_ms)
+            && !self.cluster.is_import_cancelled(import_id)
+    }
 }
 
 pub(crate) fn create_invalid_request_error(error: impl ToString) -> RequestError {

@@ -343,7 +343,6 @@ fn former_holders_stop_reporting_a_restored_key_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: holders in another cell report a restored key")]
 fn former_holders_in_another_cell_stop_reporting_a_restored_key_at_once() {
     let report_count = count_reports_after_restore(|cluster, key_id| {
         let former = Vec::from_iter((1..=12).map(NodeId));
@@ -365,7 +364,7 @@ fn former_holders_in_another_cell_stop_reporting_a_restored_key_at_once() {
         // The restore falls between two rounds of the former holders, which are 20 s apart.
         cluster.run_for(45 * SECOND);
     });
-    assert_eq!(report_count, 0, "known issue: holders in another cell report a restored key");
+    assert_eq!(report_count, 0);
 }
 
 /// X3, P9, V7

@@ -1,0 +1,43 @@
+//! X3: a restore into another cell sends no row to the key's former holders, so they ask more often.
+
+use super::Reconciler;
+use super::queue::Lane;
+use super::task::Phase;
+use crate::api::KeyState;
+use crate::cluster::{KeyStatus, Placement};
+use crate::{Context, KeyId};
+
+/// Returns the layout of each restore that can still deliver keys.
+fn list_restore_layouts(context: &Context) -> impl Iterator<Item = &Placement> {
+    let restores = context
+        .cluster
+        .get_imports()
+        .iter()
+        .filter(|(import_id, import)| import.is_restore && context.is_import_open(import_id));
+    restores.filter_map(|(_, import)| Some(&**context.cluster.get_layout(import.layout)?))
+}
+
+/// Returns whether an open restore can deliver `key_id` to a cell without this node.
+pub(super) fn may_be_restored_elsewhere(context: &Context, key_id: &KeyId) -> bool {
+    context.cluster.get_key_status(key_id) == KeyStatus::Disabled
+        && list_restore_layouts(context).any(|layout| {
+            let members = &layout.select_cell(key_id.get_seed()).members;
+            members.iter().all(|member| member.node_id != context.id)
+        })
+}
+
+impl Reconciler {
+    /// Ends the backoff of each lost key that [`may_be_restored_elsewhere`].
+    pub(crate) fn recheck_restorable_keys(&mut self, context: &mut Context) {
+        if list_restore_layouts(context).next().is_none() {
+            return;
+        }
+        let tasks = self.tasks.iter().filter(|(key_id, task)| {
+            matches!((task.state, &task.phase), (KeyState::Unrecoverable, Phase::Backoff(_)))
+                && may_be_restored_elsewhere(context, key_id)
+        });
+        for key_id in Vec::from_iter(tasks.map(|(key_id, _)| *key_id)) {
+            self.enqueue_task(context, key_id, Lane::Recheck);
+        }
+    }
+}
