@@ -8,6 +8,6 @@
 
 **Rejected.** To ignore any record of a ready node: a restarted node can be ready and still keep the cluster unhealthy, and its rollback would then wait for that cluster.
 
-**Cost.** A node that was stopped, and is ready after its start but keeps the cluster unhealthy, does not come first. Stop it before the rollback.
+**Cost.** A node that is ready after its start no longer came first, which [a later fix](ansible-rollback-waited-for-ready-nodes.md) corrects.
 
 **Test.** `tests/ansible/run` (3 stopped nodes, of which node 3 is not ready).

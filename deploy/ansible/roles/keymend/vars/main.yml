@@ -5,5 +5,5 @@ keymend_stat_command: stat --format '%n %i %s %.9Y' /usr/local/bin/keymend /etc/
 keymend_stop_marker: /run/keymend/planned-stop-{{ keymend_node_id | int }}
 # While this file exists, the node comes first in an upgrade.
 keymend_restart_record: /etc/keymend/unfinished-restart
-# The same for any start within upgrade.yml. It counts only while the node does not answer.
+# The same for any start within upgrade.yml. inspect.yml says when it counts.
 keymend_start_record: /etc/keymend/unfinished-start
