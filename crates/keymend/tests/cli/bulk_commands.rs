@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use keymend_protocol::KeyId;
 use serde_json::{Deserializer, Value};
 
+use crate::import::compute_point;
 use crate::lost_keys::{import_key, lose_new_key};
-use crate::support::{Workspace, wait_until};
+use crate::support::{APPROVAL, Workspace, wait_until};
 
 /// Returns the JSON values that `command` prints.
 fn run_bulk_command(workspace: &Workspace, expected_code: i32, command: &str) -> Vec<Value> {
@@ -53,8 +54,21 @@ async fn bad_keys_affect_only_themselves() {
     assert_eq!(export["exported_count"], INTACT_COUNT);
     let status = run_command(1, "backup status --archive archive").remove(0);
     assert_eq!(status["unarchived_key_ids"], serde_json::json!([unresolved_id]));
-    for refresh in ["refresh schedule --once --max-age 1h", "key refresh --all"] {
+    let verification = "backup verify --archive archive --recovery-key 1.key";
+    assert_eq!(run_command(0, verification)[0]["key_count"], INTACT_COUNT + 2);
+    workspace.write_file("keys", String::from_iter(key_ids.iter().map(|id| format!("{id}\n"))));
+    for refresh in [
+        "refresh schedule --once --max-age 1h",
+        "key refresh --all",
+        "key refresh --held-by 1,2,3,4,5,6,7,8",
+        "key refresh --keys-from keys",
+    ] {
         assert_eq!(run_command(4, refresh)[0]["refreshed"], INTACT_COUNT, "{refresh}");
+    }
+    // A change of the operators is atomic, so one unconfirmed key refuses it.
+    for change in ["key disable", "key schedule-destruction"] {
+        let command = format!("{change} --keys-from keys {APPROVAL}");
+        workspace.expect_error(3, &command, "pass --allow-unconfirmed");
     }
     // The listing has the lost key, but not the unresolved one.
     let creation = format!("--count {} --count-existing", INTACT_COUNT + 2);
@@ -75,6 +89,12 @@ async fn bad_keys_affect_only_themselves() {
     let signing_ids: BTreeSet<_> = intact_ids.iter().filter(has_quorum).copied().collect();
     assert_eq!(sign_batch(&workspace, &key_ids), signing_ids);
     assert_eq!(workspace.create_keys("--count 3").len(), 3);
+    let has_all_holders =
+        |key_id: &&KeyId| stopped_ids.iter().all(|id| !get_holders(key_id).contains(id));
+    let refresh = run_command(4, "key refresh --keys-from keys").remove(0);
+    assert_eq!(refresh["refreshed"], intact_ids.iter().filter(has_all_holders).count());
+    let manifest = format!("scheme,public_key,name\necdsa-secp256k1,{},other", compute_point(8));
+    let import = format!("{} {APPROVAL}", workspace.prepare_proposal(&manifest));
     // The stopped nodes can hide a key, so no command may take a listing as complete.
     for command in [
         "key list",
@@ -82,7 +102,9 @@ async fn bad_keys_affect_only_themselves() {
         "backup status --archive archive",
         "refresh schedule --once --max-age 1h",
         "key refresh --all",
+        "key refresh --held-by 1,2,3,4,5,6,7,8",
         "key create --scheme ed25519 --count 30 --count-existing",
+        &import,
     ] {
         workspace.run_with_code(3, &format!("{command} --timeout 1s"));
     }
