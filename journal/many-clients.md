@@ -71,6 +71,9 @@ So two prototypes on af951790 checked less often. They ran alternately, at a loa
 Neither was kept. The second saves a sixth of the clients' CPU, but more rows time out with both. Why was not isolated, and neither ran under the load at which the script failed.
 These counts do not show that a node misses the 2 s of S6, because a saturated client also sends and reads late. That needs the times at the node.
 
+`batches_beyond_the_cpu_time_fail_only_as_overloaded` expects the failure. Its mock nodes refuse nothing, and 1,920 of 2,000 rows time out in a runtime that needs twice their timeout.
+Only the client could refuse such rows, and [its limit on calls was removed twice](client-admission.md).
+
 ## Growth under load
 
 `scenarios/large/growth.toml` adds 48 nodes to 48. On the same machine, 133,382 of 144,101 requests were late in one run, from 0.4 s after the new processes started. The nodes used nearly all 32 cores,

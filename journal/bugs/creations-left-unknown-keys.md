@@ -63,3 +63,7 @@ Neither was kept. The first costs each creation a round trip, and passes the tes
 
 `key create --count` did not show the bug, since it retries a request ID for 20 s. On 6 real nodes at 8b8c370a, one was stopped for 1.2, 8 and 30 s after the first of 10,000 keys was printed.
 Each time the command exited with 0, and a listing 10 s after the pause and the command had ended had exactly 10,000 new keys. That is one run each, and a pause over 20 s can still leave keys by the code.
+
+**No SDK can keep both promises.** Let a holder stop after the other 4 have prepared. Within the second in which `create_key` must start over, the SDK sees the same whether that holder is dead or paused, so it creates a second key in both cases.
+The paused holder then reads its sub-shares and prepares, and the holders finish the version without the client (V3). They must, because a coordinator that has failed may already have confirmed it.
+Only a withdrawal that the holders store could prevent that, and it needs a new peer message and a new stored field. A name or a token avoids the surplus, by failing while the holder is silent.

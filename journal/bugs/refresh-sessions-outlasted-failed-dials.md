@@ -15,3 +15,13 @@ is its dialer. The restart is the existing one, with a new key exchange. A thief
 **Limit.** Only the dialer can restart a session. While new connections fail, a link that another node than a holder has dialed, or a holder of 0.2.0-alpha.4, keeps its hour. It carries no sub-share of the refresh in the first case, but can have carried those of a move or a repair.
 
 **Tests.** `sessions_of_a_refresh_end_within_a_minute_while_new_connections_fail` and `young_sessions_with_other_nodes_end_within_a_minute_of_a_refresh`.
+
+## An attempt on the links that another node has dialed
+
+In a simulated cell of 9 whose new connections fail, 9 of the 30 links of a key's holders keep their session after its refresh.
+A prototype closed such a link at the accepting end, 3 s after its restart was due. The key still signed through every node, but the next creation failed: nothing can reopen those links until the network is repaired.
+They also connect the holders of other keys. So one refresh would turn a fault that costs nothing into a partition, and the prototype was undone.
+
+The accepting end cannot restart the session itself: the dialer treats its `close_notify` as the end of the link. Asking the dialer needs a new peer message.
+
+`sessions_with_other_nodes_end_within_a_minute_of_a_refresh_while_new_connections_fail` expects the failure.

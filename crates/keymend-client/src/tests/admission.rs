@@ -8,7 +8,7 @@ use tokio::time::{Instant, advance, sleep, sleep_until};
 
 use super::fixture::NODE_COUNT;
 use super::mock::{MockCluster, Reply};
-use crate::{Client, Result, SignArguments};
+use crate::{Client, ErrorCode, Result, SignArguments};
 
 const CALL_INTERVAL: Duration = Duration::from_micros(500);
 /// The calls of 2 s. An overload has built its backlog within that time.
@@ -97,6 +97,33 @@ async fn sustained_lack_of_cpu_time_refuses_no_call() {
     cluster.set_delay(Some(Duration::from_millis(4)));
     let calls = run_calls(&cluster, &client, 2 * CALL_INTERVAL, Duration::ZERO).await;
     assert_eq!(calls.iter().filter(|(result, _)| result.is_err()).count(), 0);
+}
+
+/// Each row blocks the runtime for 2 ms, so the rows need twice their timeout.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the rows of an overloaded client time out")]
+async fn batches_beyond_the_cpu_time_fail_only_as_overloaded() {
+    let cluster = MockCluster::start().await;
+    let client = cluster.create_client().with_timeout(Duration::from_secs(2));
+    assert_eq!(client.connect_all().await, []);
+    cluster.set_delay(Some(Duration::from_millis(4)));
+    let start_batch = |seed_byte| {
+        let (client, rows) = (client.clone(), vec![cluster.build_arguments(seed_byte, b"").0; 200]);
+        tokio::spawn(async move { client.sign_batch(rows).await })
+    };
+    let (batches, mut charged_count) = (Vec::from_iter((0..10).map(start_batch)), 0);
+    while !batches.iter().all(JoinHandle::is_finished) {
+        sleep(Duration::from_millis(1)).await;
+        let count = cluster.shared.log.lock().len() as u32;
+        advance(4 * CALL_INTERVAL * (count - std::mem::replace(&mut charged_count, count))).await;
+    }
+    let results = futures_util::future::try_join_all(batches).await.unwrap().concat();
+    assert!(results.iter().any(Result::is_ok));
+    let errors = results.into_iter().filter_map(Result::err);
+    let errors =
+        Vec::from_iter(errors.filter(|error| error.get_code() != Some(ErrorCode::Overloaded)));
+    assert!(errors.iter().all(|error| error.to_string().contains("timeout")), "{errors:?}");
+    assert_eq!(errors.len(), 0, "known issue: the rows of an overloaded client time out");
 }
 
 /// Blocks the runtime for `pause_ms` after each `interval_ms`, until the task is aborted.

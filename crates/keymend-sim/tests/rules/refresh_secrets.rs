@@ -116,6 +116,29 @@ fn young_sessions_with_other_nodes_end_within_a_minute_of_a_refresh() {
     assert_eq!(steps.len(), 7 * 6 - 2, "each link of a holder is renewed");
 }
 
+/// Only the dialer can restart a session, and a node that is no holder knows nothing of the refresh.
+#[test]
+#[should_panic(expected = "known issue: a session that another node has dialed outlives a refresh")]
+fn sessions_with_other_nodes_end_within_a_minute_of_a_refresh_while_new_connections_fail() {
+    let (mut cluster, key, key_id, holders) = start_with_key(9);
+    cluster.run_for(SECOND);
+    cluster.set_dials_blocked(true);
+    let take_steps = record_steps(&mut cluster);
+    cluster.refresh_key(holders[0], key_id).unwrap();
+    cluster.run_for(59 * SECOND);
+    for node_id in cluster.list_nodes() {
+        cluster.sign_with_key(node_id, &key).unwrap();
+    }
+    cluster.create_key(Scheme::Ed25519);
+    let mut steps = take_steps();
+    steps.retain(|_, steps| steps.contains(&Step::NewSession));
+    assert_eq!(
+        steps.len(),
+        9 * 8 - 4 * 3,
+        "known issue: a session that another node has dialed outlives a refresh"
+    );
+}
+
 #[test]
 fn continuous_refreshes_renew_a_link_twice_a_minute_and_delay_no_signature() {
     for scheme in [Scheme::Ed25519, Scheme::EcdsaSecp256k1] {

@@ -53,3 +53,28 @@ fn excess_batch_items_fail_as_overloaded() {
         }
     });
 }
+
+/// K1: in a cell of under 12 nodes, the answer waits 1 s for the paused node to store the key's row.
+#[test]
+#[should_panic(expected = "known issue: a silent node fails the refreshes of other keys")]
+fn refreshes_with_a_timeout_of_one_second_succeed_beside_a_silent_node() {
+    for timeout_s in [2, 1] {
+        Simulation::run_test(start_cluster(0), 0, async |simulation| {
+            let client = simulation.create_client();
+            let mut keys = create_keys(&client).await;
+            keys.retain(|key| !key.record.holders.contains(&NodeId(1)));
+            let key_ids = Vec::from_iter(keys.iter().map(|key| key.record.key_id));
+            assert!(key_ids.len() > 1);
+            simulation.get_cluster().pause_node(NodeId(1));
+            let client = client.with_timeout(Duration::from_secs(timeout_s));
+            let errors = Vec::from_iter(
+                client.refresh_keys(&key_ids).await.into_iter().filter_map(Result::err),
+            );
+            assert!(errors.is_empty() || timeout_s == 1, "{errors:?}");
+            assert!(
+                errors.is_empty(),
+                "known issue: a silent node fails the refreshes of other keys: {errors:?}"
+            );
+        });
+    }
+}
