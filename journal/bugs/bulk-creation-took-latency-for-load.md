@@ -15,6 +15,8 @@ A remainder joins the next batch. A batch within its time lowers no limit, and o
 | That, and add the fastest duration once | 814 and 819 after 90 s |
 | The fix | All, in 57 and 85 s |
 
+Five demos with 800 keys on one core, which the size limit was built for, all passed again.
+
 **Cost.** 17 to 32 keys take two rounds. The first rounds keep such a run slower than with 0.2.0-alpha.4, whose first batch had 448 keys.
 
 **Tests.** `bulk_creation_does_not_take_latency_for_a_lack_of_cpu_time`, which took 13 rounds for 400 keys, and `remainder_joins_the_next_batch_of_its_scheme_and_cell`.

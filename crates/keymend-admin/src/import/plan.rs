@@ -16,16 +16,14 @@ use keymend_types::encoding::{decode_value, encode_value, hash_parts};
 use keymend_types::transfer::{
     Import, ImportEntry, SignedImportKey, SourceDealing, build_key_tree,
 };
-use keymend_types::{ClusterId, ImportId, KeyId, Namespace, VERSION};
+use keymend_types::{ClusterId, ImportId, KeyId, Namespace, VERSION, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::backup::ArchivedDealings;
 use crate::{Error as AdminError, Observer, Refusal};
 
-/// The first release that wrote these files.
+/// The first release that wrote these files. Those of all later ones have the present encoding.
 const FIRST_RELEASE: &str = "0.2.0-alpha.2";
-/// Its files have the present encoding.
-const SECOND_RELEASE: &str = "0.2.0-alpha.3";
 
 /// What the dealers need to know.
 #[derive(Serialize, Deserialize)]
@@ -212,13 +210,15 @@ fn read_binary_file<T>(
     decode_body: impl FnOnce(&str, &[u8]) -> Option<T>,
 ) -> Result<T> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
-    let version = VERSION.to_string();
-    let strip_header =
-        |release| Some((release, bytes.strip_prefix(format_header(release, kind).as_bytes())?));
-    let (release, content) =
-        ([FIRST_RELEASE, SECOND_RELEASE, &version].into_iter().find_map(strip_header)).ok_or_else(
-            || anyhow!("{path:?} is not a {kind} file of keymend {FIRST_RELEASE} to {version}"),
-        )?;
+    let releases = FIRST_RELEASE.parse::<Version>()?..=VERSION.clone();
+    let strip_header = || {
+        let release = str::from_utf8(bytes.split(|byte| *byte == b' ').nth(1)?).ok()?;
+        let content = bytes.strip_prefix(format_header(release, kind).as_bytes())?;
+        releases.contains(&release.parse().ok()?).then_some((release, content))
+    };
+    let (release, content) = strip_header().ok_or_else(|| {
+        anyhow!("{path:?} is not a {kind} file of keymend {FIRST_RELEASE} to {}", *VERSION)
+    })?;
     (content.split_first_chunk())
         .filter(|(checksum, body)| **checksum == compute_checksum(body))
         .and_then(|(_, body)| decode_body(release, body))

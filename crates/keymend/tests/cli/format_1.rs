@@ -274,7 +274,27 @@ fn new_plan_names_the_plan_of_format_3_that_keeps_its_key_disabled() {
 
 #[test]
 fn plans_of_format_3_can_be_finished() {
-    let workspace = copy_fixture("format-3");
+    finish_plans("format-3");
+}
+
+#[test]
+fn plans_of_format_5_can_be_finished() {
+    finish_plans("format-5-a082da2f");
+}
+
+/// A new fixture is checked without a change of this test.
+#[test]
+fn plan_of_every_fixture_loads() {
+    let paths = fs::read_dir(DIRECTORY).unwrap().map(|entry| entry.unwrap().path());
+    // That commit precedes 0.2.0-alpha.3, and no release reads its plans.
+    let paths = paths.filter(|path| !path.ends_with("format-3-e7c2d36"));
+    let paths = paths.map(|path| path.join("cluster/restore.plan")).filter(|path| path.exists());
+    let plans = Vec::from_iter(paths.map(|path| keymend_admin::import::Plan::load(&path).unwrap()));
+    assert!(plans.len() >= 6);
+}
+
+fn finish_plans(fixture: &str) {
+    let workspace = copy_fixture(fixture);
     let _nodes = start_nodes(&workspace);
     let link = format!("--operator-link {}", workspace.run_command("import operator-link"));
     workspace.run_command("import open --plan import-2.plan");
