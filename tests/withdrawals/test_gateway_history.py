@@ -4,6 +4,7 @@ import contextlib
 import functools
 import http.client
 import json
+import random
 import resource
 import socket
 import sqlite3
@@ -227,6 +228,41 @@ def test_gateway_that_shares_the_file_sees_a_late_report(service):
         assert "result" in other.call_method("eth_sendTransaction", withdrawal)
     service.chain.provider.make_request("evm_mine", [])
     assert service.chain.eth.get_balance(withdrawal["to"]) == 2 * ETHER
+
+
+def test_start_waits_for_a_locked_default_history(service):
+    withdrawal = service.build_withdrawal()
+    service.chain.eth.send_raw_transaction(service.kill_during_send(withdrawal))
+    with service.open_history() as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        # One attempt waits about 5 s for the lock.
+        timer = threading.Timer(9, connection.rollback)
+        timer.start()
+        service.restart_gateway(keeps_history=True)
+        timer.join()
+    data = service.expect_error(withdrawal, -32000, "nonce_used")
+    service.assert_paid_once([withdrawal], [data["equal_transaction_id"]])
+
+
+def test_busy_writer_of_the_history_fails_no_payment(service):
+    is_finished, generator = threading.Event(), random.Random(1)
+
+    def lock_repeatedly():
+        with service.open_history() as connection:
+            while not is_finished.wait(0.002):
+                connection.execute("BEGIN IMMEDIATE")
+                time.sleep(generator.uniform(0.1, 0.3))
+                connection.rollback()
+
+    with ThreadPoolExecutor(1) as executor:
+        locking = executor.submit(lock_repeatedly)
+        try:
+            for _ in range(20):
+                answer = service.send_transaction(service.build_withdrawal())
+                assert "result" in answer, answer
+        finally:
+            is_finished.set()
+        locking.result()
 
 
 def test_gateway_waits_for_a_missing_report(service):

@@ -7,7 +7,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, Bytes, U256};
 use anyhow::{Result, anyhow, bail, ensure};
@@ -15,7 +15,7 @@ use futures_util::FutureExt;
 use keymend_http::StopToken;
 use keymend_types::encoding::decode_value;
 use parking_lot::Mutex;
-use rusqlite::{Connection, TransactionBehavior, params};
+use rusqlite::{Connection, ErrorCode, TransactionBehavior, params};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -41,6 +41,11 @@ const UPGRADE_FROM_FORMAT_2: &str = "
 const STOP_WRITE_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long the last writes of `is_reported` may delay the exit.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a start waits for another process's lock.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(60);
+/// A busy gateway frees the lock only briefly, which SQLite's own intervals of 100 ms miss.
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_LOCK_POLL_COUNT: i32 = 5000;
 
 /// The hashes of the transactions that the gateway has sent. Gateways can share a file.
 #[derive(Clone, Debug)]
@@ -80,12 +85,29 @@ impl AccountId {
 }
 
 impl HistoryFile {
-    /// Opens or creates the file.
+    /// Opens or creates the file. It waits up to 60 s for another process's lock.
     pub fn open_file(path: &Path) -> Result<Self> {
         drop(OpenOptions::new().append(true).create(true).mode(0o600).open(path)?);
         let path = std::path::absolute(path)?;
-        let file = Self::from_connection(Connection::open(&path)?)?;
+        let deadline = Instant::now() + OPEN_TIMEOUT;
+        // SQLite does not wait for every lock: the change to WAL mode can fail at once.
+        let file = loop {
+            match Self::from_connection(Connection::open(&path)?) {
+                Err(error) if Self::is_lock_error(&error) && Instant::now() < deadline => {
+                    std::thread::sleep(LOCK_POLL_INTERVAL);
+                }
+                result => break result?,
+            }
+        };
         Ok(Self { connection: Arc::new(Mutex::new(Connection::open(path)?)), ..file })
+    }
+
+    /// Returns whether `error` of [`Self::open_file`] means that another process uses the file.
+    pub fn is_lock_error(error: &anyhow::Error) -> bool {
+        matches!(
+            error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code),
+            Some(ErrorCode::DatabaseBusy | ErrorCode::FileLockingProtocolFailed)
+        )
     }
 
     /// Returns a history that ends with the process.
@@ -94,6 +116,10 @@ impl HistoryFile {
     }
 
     fn from_connection(mut connection: Connection) -> Result<Self> {
+        connection.busy_handler(Some(|poll_count| {
+            std::thread::sleep(LOCK_POLL_INTERVAL);
+            poll_count < MAX_LOCK_POLL_COUNT
+        }))?;
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let read_pragma = |name| transaction.pragma_query_value(None, name, |row| row.get(0));
         let create_tables = |upgrade| {

@@ -167,7 +167,7 @@ impl Arguments {
         let path = self.history_file.as_ref().unwrap_or(&default_path);
         match HistoryFile::open_file(path) {
             // A gateway may run on a read-only or full volume, or beside the file of another user.
-            Err(error) if self.history_file.is_none() => {
+            Err(error) if self.history_file.is_none() && !HistoryFile::is_lock_error(&error) => {
                 print_diagnostic(format_args!(
                     "warning: cannot open {path:?}: {error}; without a --history-file, a restart \
                      can reuse the nonce of a payment that the Ethereum node does not count yet"
