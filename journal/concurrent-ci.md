@@ -74,6 +74,13 @@ but the 1,200 seeds of `cargo test` would miss it after 3% of all changes. An ac
 It now runs one pytest-xdist worker for each 8 cores, and none below that. Each worker has its own cluster. A test of the gateway has its own chain, co-signer and history, so any worker takes it.
 The other tests of a file share fixtures, and stay in one worker in their order. Each worker keeps the order of a sequential run. No limit, delay or workload changed.
 
+| Workers | Cores, on a busy machine | Passing runs |
+|---|---|---|
+| None | 2, shared with the runs of 4 and 6 workers | 982 s |
+| 4 | 4 | 331 and 287 s |
+| 6 | 4 | 180 s |
+| 8 | 4 | 162 s |
+
 With pytest 9.2, pytest-xdist 3.8 silently ignores these groups. A run with 4 workers passed their tests by chance, and two runs with 8 split the stages of `test_recovery.py`. Version 3.9 keeps the groups.
 
 The first run also found a race in `test_changed_repetition_after_a_restart_replaces_a_refused_payment`, which read a balance before anvil had mined. It now waits for the receipt.
