@@ -609,6 +609,9 @@ impl Node {
             Event::RowsListed { listing_id, rows } => {
                 self.listings.merge_rows(context, listing_id, rows)
             }
+            Event::RowLookedUp { key_id, row } => {
+                reconciler.finish_row_lookup(context, key_id, row)
+            }
             Event::CatalogRoundChanged => self.health.announce_condition(context, reconciler),
             Event::KeyStateChanged(key_id) => {
                 if let Some(lost) = reconciler.find_lost_record(&key_id)

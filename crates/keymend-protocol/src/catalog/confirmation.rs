@@ -68,8 +68,13 @@ impl Confirmations {
         let (row, holders) = (Row::from_record(&request.key.record), request.key.record.holders);
         let required_count = list_replicas(context, &row.key_id).count().div_ceil(2);
         let is_capable = |node_id: &NodeId| can_replicate(context, *node_id);
+        // A member of another cell dials this node for its acknowledgement.
+        let is_undialed = |node_id: &NodeId| {
+            context.links.get_format(*node_id).is_none()
+                && !context.links.get_cell_peers().contains(node_id)
+        };
         let awaited_nodes: BTreeSet<_> = list_replicas(context, &row.key_id)
-            .filter(|node_id| !holders.contains(node_id) && is_capable(node_id))
+            .filter(|id| !holders.contains(id) && (is_capable(id) || is_undialed(id)))
             .collect();
         if awaited_nodes.is_empty() || holders.into_iter().filter(is_capable).count() < THRESHOLD {
             return send_answers(context, request);

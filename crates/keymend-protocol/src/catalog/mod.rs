@@ -158,6 +158,7 @@ pub(crate) enum CatalogResult {
     HandoverScanned(Option<HandoverSlice>),
     /// With the ID of the listing that has requested them.
     Listed(u64, Option<Vec<Row>>),
+    LookedUp(KeyId, Option<Row>),
 }
 
 #[derive(Default)]
@@ -255,11 +256,13 @@ impl Catalog {
                     self.confirmations.count_acknowledgement(context, sender, row);
                 }
             }
-            _ if !is_member => {}
-            CatalogMessage::SkippedAnnouncements => self.handle_peer_connected(context, sender),
-            CatalogMessage::AttestationRequest(rows) => {
+            CatalogMessage::AttestationRequest(mut rows) => {
+                // K1: a holder in the old cell coordinates a refresh that moves the key.
+                rows.retain(|row| is_member || is_in_cell_of_key(context, sender, &row.key_id));
                 self.replication.attest_rows(context, sender, rows)
             }
+            _ if !is_member => {}
+            CatalogMessage::SkippedAnnouncements => self.handle_peer_connected(context, sender),
             CatalogMessage::Request(step_id, query) => {
                 self.queue_query(context, sender, step_id, query)
             }
@@ -316,6 +319,9 @@ impl Catalog {
             CatalogResult::HandoverScanned(slice) => self.handover.finish_slice(context, slice),
             CatalogResult::Listed(listing_id, rows) => {
                 context.emit_event(Event::RowsListed { listing_id, rows })
+            }
+            CatalogResult::LookedUp(key_id, row) => {
+                context.emit_event(Event::RowLookedUp { key_id, row })
             }
         }
     }
@@ -501,6 +507,21 @@ pub(crate) fn list_rows(context: &mut Context, listing_id: u64, range: RangeIncl
         let rows = table.read_rows(range, MAX_LISTED_ROWS + 1);
         CatalogResult::Listed(listing_id, rows.filter(|rows| rows.len() <= MAX_LISTED_ROWS))
     });
+}
+
+/// Emits [`Event::RowLookedUp`] with the row of `key_id`.
+pub(crate) fn look_up_row(context: &mut Context, key_id: KeyId) {
+    start_table_job(context, move |mut table| {
+        let row = table.read_rows(key_id..=key_id, 1).and_then(|mut rows| rows.pop());
+        CatalogResult::LookedUp(key_id, row)
+    });
+}
+
+/// Returns whether `node_id` is a member of the cell of `key_id` in an active layout.
+fn is_in_cell_of_key(context: &Context, node_id: NodeId, key_id: &KeyId) -> bool {
+    (context.cluster.get_active_layouts())
+        .flat_map(|layout| &layout.select_cell(key_id.get_seed()).members)
+        .any(|member| member.node_id == node_id)
 }
 
 /// Returns whether the link to `node_id` has a format below [`MIN_LINK_FORMAT`].

@@ -16,7 +16,7 @@ use crate::{Context, Instant, KeyId, NodeId};
 
 /// The pause after a batch, per cell peer. It bounds a node's frames and syncs at any request rate.
 const BATCH_DELAY_PER_PEER: Duration = Duration::from_millis(1);
-/// S6: bounds the rows that one node can request per tick, and that it can attest per tick.
+/// S6: bounds the rows that one node can request per tick, and that it can attest per tick, for each [`Purpose`].
 const MAX_ROWS_PER_TICK: usize = 2048;
 /// S6: bounds the rows that wait for a stalled disk. Their requesters repeat the dropped ones.
 const MAX_QUEUED_ROWS: usize = 1 << 14;
@@ -25,6 +25,13 @@ const GENERATION_TICKS: u32 = 2;
 
 /// A row, and the node that waits for its replication.
 pub(super) type RequestedRow = (Row, NodeId);
+
+/// K1: each has its own quota, so that handovers delay no client's answer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Purpose {
+    Confirmation,
+    Handover,
+}
 
 /// The output of the job of one batch.
 pub(crate) struct BatchResult {
@@ -47,8 +54,8 @@ pub(super) struct Replication {
     /// The rows that their requesters have attested. They are acknowledged only if the table has them.
     unproven_rows: BTreeSet<RequestedRow>,
     /// The rows that each node has requested, and those that it has attested, since the last tick.
-    request_counts: BTreeMap<NodeId, usize>,
-    attestation_counts: BTreeMap<NodeId, usize>,
+    request_counts: BTreeMap<(NodeId, Purpose), usize>,
+    attestation_counts: BTreeMap<(NodeId, Purpose), usize>,
     tick_count: u32,
     has_job: bool,
     has_timer: bool,
@@ -67,7 +74,8 @@ impl Replication {
 
     /// Attests this node's row for each of `rows`, if its rank is at least the requested one.
     pub(super) fn attest_rows(&mut self, context: &mut Context, requester: NodeId, rows: Vec<Row>) {
-        for row in take_within_quota(&mut self.request_counts, requester, rows) {
+        let rows = rows.into_iter().map(|row| (row, requester)).collect();
+        for (row, _) in take_within_quota(context, &mut self.request_counts, requester, rows) {
             let own_row = context.keys.get_entries().get(&row.key_id).and_then(Row::from_entry);
             match own_row.filter(|own_row| own_row.rank >= row.rank && own_row.rank.0 == row.rank.0)
             {
@@ -86,7 +94,8 @@ impl Replication {
         rows: Vec<RequestedRow>,
     ) -> Vec<Row> {
         let mut accepted_rows = Vec::new();
-        for (row, requester) in take_within_quota(&mut self.attestation_counts, sender, rows) {
+        let rows = take_within_quota(context, &mut self.attestation_counts, sender, rows);
+        for (row, requester) in rows {
             let layouts = context.cluster.get_active_layouts();
             let cells =
                 Vec::from_iter(layouts.map(|layout| layout.select_cell(row.key_id.get_seed())));
@@ -239,16 +248,28 @@ fn send_in_batches<T: Clone>(
     }
 }
 
-/// Returns the first of `items` that the quota of `sender` in `counts` admits, and counts them.
-fn take_within_quota<T>(
-    counts: &mut BTreeMap<NodeId, usize>,
+/// Returns the first of `rows` that the quotas of `sender` in `counts` admit, and counts them.
+fn take_within_quota(
+    context: &Context,
+    counts: &mut BTreeMap<(NodeId, Purpose), usize>,
     sender: NodeId,
-    mut items: Vec<T>,
-) -> Vec<T> {
-    let count = counts.entry(sender).or_default();
-    items.truncate(MAX_ROWS_PER_TICK - *count);
-    *count += items.len();
-    items
+    mut rows: Vec<RequestedRow>,
+) -> Vec<RequestedRow> {
+    rows.retain(|row| {
+        let count = counts.entry((sender, classify_request(context, row))).or_default();
+        *count += 1;
+        *count <= MAX_ROWS_PER_TICK
+    });
+    rows
+}
+
+/// A handover needs several active layouts. A holder confirms only rows of the newest one.
+fn classify_request(context: &Context, (row, requester): &RequestedRow) -> Purpose {
+    let mut layouts = context.cluster.get_active_layouts();
+    let is_confirmation = layouts.next().zip(layouts.next()).is_none_or(|(newest, _)| {
+        newest.get_id() == row.rank.0 && newest.is_holder(row.key_id.get_seed(), *requester)
+    });
+    if is_confirmation { Purpose::Confirmation } else { Purpose::Handover }
 }
 
 fn insert_bounded(rows: &mut BTreeSet<RequestedRow>, row: RequestedRow) {

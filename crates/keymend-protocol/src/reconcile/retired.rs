@@ -7,6 +7,7 @@ use super::task::Task;
 use super::{ReconcileMessage, Reconciler};
 use crate::api::{BlockReason, KeyState};
 use crate::backlog::is_misplaced;
+use crate::catalog::{Row, look_up_row};
 use crate::cluster::KeyStatus;
 use crate::key::{HeldVersion, KeyEntry, KeyRecord};
 use crate::{Context, KeyId, NodeId};
@@ -21,10 +22,22 @@ fn lacks_local_attestation(context: &Context, record: &KeyRecord) -> bool {
         && status.is_none_or(|record| record.status != KeyStatus::Enabled)
 }
 
+/// The state of a task's search for its key in this node's catalog.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RowLookup {
+    NotFound,
+    Running,
+    Found,
+}
+
 impl Task {
+    fn has_row(&self) -> bool {
+        self.row.is_some() || self.row_lookup == RowLookup::Found
+    }
+
     /// I4: returns whether this node must store no share, forwarding record or row of the task's key.
     pub(super) fn is_unattested(&self, context: &Context) -> bool {
-        self.row.is_none()
+        !self.has_row()
             && !self.records.is_empty()
             && self.records.values().all(|known| lacks_local_attestation(context, &known.record))
     }
@@ -64,8 +77,28 @@ impl Reconciler {
     pub(crate) fn is_record_unattested(&self, context: &Context, record: &KeyRecord) -> bool {
         lacks_local_attestation(context, record)
             && self.tasks.get(&record.key_id).is_none_or(|task| {
-                task.row.is_none() && (task.records.is_empty() || task.is_unattested(context))
+                !task.has_row() && (task.records.is_empty() || task.is_unattested(context))
             })
+    }
+
+    /// I4: asks the catalog for the row of `key_id`. K4 gives the row of a retired layout only to the
+    /// tasks of the holders in the oldest active one, but those in the newest need it for the move.
+    pub(super) fn start_row_lookup(&mut self, context: &mut Context, key_id: KeyId) {
+        if let Some(task) = self.tasks.get_mut(&key_id)
+            && task.row_lookup == RowLookup::NotFound
+        {
+            task.row_lookup = RowLookup::Running;
+            look_up_row(context, key_id);
+        }
+    }
+
+    /// Records the result of [`Self::start_row_lookup`], which the task's next round uses.
+    pub(crate) fn finish_row_lookup(&mut self, context: &Context, key_id: KeyId, row: Option<Row>) {
+        // T6: the row of an omitted layout attests nothing.
+        let is_found = row.is_some_and(|row| context.cluster.get_layout(row.rank.0).is_some());
+        if let Some(task) = self.tasks.get_mut(&key_id) {
+            task.row_lookup = if is_found { RowLookup::Found } else { RowLookup::NotFound };
+        }
     }
 
     /// Returns whether the task of `key_id` waits for a row, or for the operators to enable the key.

@@ -102,6 +102,7 @@ impl Reconciler {
                 self.finish_task_round(context, key_id, Some(KeyState::Pending), true)
             }
             _ if is_unattested => {
+                self.start_row_lookup(context, key_id);
                 let state = KeyState::Blocked(BlockReason::KeyUnattested);
                 self.finish_task_round(context, key_id, Some(state), true)
             }

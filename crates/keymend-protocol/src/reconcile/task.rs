@@ -14,6 +14,7 @@ use litemap::LiteMap;
 
 use super::listing::InventoryClaim;
 use super::queue::{Lane, QueuePosition, Source};
+use super::retired::RowLookup;
 use super::view::{Query, View};
 use crate::api::{BlockReason, KeyState, WaitReason};
 use crate::key::{CertifiedRecord, HeldVersion, Stage, VersionId};
@@ -66,6 +67,8 @@ pub(super) struct Task {
     pub(super) release: Release,
     /// K4: the row of the catalog that has shown this node to lack a settled version.
     pub(super) row: Option<crate::catalog::Row>,
+    /// I4: whether the catalog has a row that `row` lacks, as on a holder in a later layout.
+    pub(super) row_lookup: RowLookup,
     /// The results of this round's repairs.
     pub(super) repairs: Vec<(VersionId, Result<HeldVersion, BlockReason>)>,
     /// D1: whether the store has a damaged record of the key, which can be a share.
@@ -150,6 +153,7 @@ impl Task {
             answered_layout_tag: None,
             release: Release::Undecided,
             row: None,
+            row_lookup: RowLookup::NotFound,
             repairs: Vec::new(),
             has_damaged_record: false,
             has_unused_rate_unit: false,

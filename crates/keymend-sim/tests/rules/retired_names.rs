@@ -187,6 +187,29 @@ fn restored_key_with_a_row_moves_again() {
     assert_name_is_resolved(&mut cluster, key.record.key_id);
 }
 
+/// The row of a retired layout opens a task only on the holders in the oldest active one.
+#[test]
+fn restored_key_with_a_row_moves_to_a_holder_that_only_the_newest_layout_has() {
+    let mut cluster = Cluster::with_node_count(9);
+    let key = create_named_key(&mut cluster);
+    let (key_id, former_holders) = (key.record.key_id, key.record.holders);
+    cluster.run_for(5 * SECOND);
+    let mut backups = take_backups(&cluster, &cluster.list_nodes());
+    cluster.change_layout(&[], &former_holders[..1]);
+    cluster.wait_until("nothing blocks the retirement", can_retire);
+    cluster.retire_old_layouts();
+    cluster.run_for(5 * SECOND);
+    let oldest_holders = cluster.get_holders(key_id);
+    cluster.change_layout(&[], &former_holders[1..2]);
+    assert!(cluster.get_holders(key_id).iter().any(|holder| !oldest_holders.contains(holder)));
+    backups.retain(|(node_id, _)| *node_id != former_holders[0]);
+    backups.iter_mut().for_each(|(_, backup)| backup.changes = cluster.list_changes());
+    restore_disks(&mut cluster, &backups);
+    cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
+    let key = execute_operation(&mut cluster, former_holders[2], build_read()).unwrap();
+    assert_eq!(key.record.key_id, key_id);
+}
+
 /// The nodes of the key's new cell have the same disks as beside a forgery.
 #[test]
 fn restored_key_without_a_row_signs_and_keeps_its_name_until_the_operators_enable_it() {

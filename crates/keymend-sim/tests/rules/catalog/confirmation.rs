@@ -4,6 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use keymend_protocol::Seed;
+use keymend_protocol::catalog::CatalogStore;
+use keymend_protocol::encoding::hash_parts;
 use keymend_sim::Verdict;
 
 use super::*;
@@ -56,6 +59,53 @@ fn refresh_waits_for_half_of_the_cell_or_all_other_nodes() {
         let (row, duration) = measure_refresh(&mut cluster, key_id);
         assert!(duration < FAST_DURATION, "node_count {node_count}: {duration:?}");
         assert_eq!(count_durable_rows(&mut cluster, row), expected_count);
+    }
+}
+
+/// A holder in the old cell coordinates the refresh, which moves the key.
+#[test]
+fn refresh_into_another_cell_waits_for_half_of_that_cell() {
+    let options = ClusterOptions { node_count: 24, cell_count: 2, ..Default::default() };
+    let mut cluster = Cluster::start(options);
+    let key = cluster.create_key(Scheme::Ed25519);
+    cluster.publish_records(vec![cluster.get_cluster_state().propose_move_rate(0)]);
+    swap_cells(&mut cluster);
+    cluster.run_for(5 * SECOND);
+    let (row, duration) = measure_refresh(&mut cluster, key.record.key_id);
+    assert!(row.rank.0 > key.record.layout);
+    let row_count = count_durable_rows(&mut cluster, row);
+    assert!(row_count >= 6, "row_count {row_count} after {duration:?}");
+}
+
+/// S6: the 6 first nodes are no majority of their grown cell, so they hand 12,000 lost keys over to it.
+#[test]
+fn handovers_take_no_quota_from_a_refresh() {
+    let (mut cluster, key, ..) = start_with_key(6);
+    let row = Row::from_record(&key.record);
+    let lost_rows = Vec::from_iter((0..12_000_u32).map(|index| {
+        let seed = Seed(hash_parts("lost", &[&index.to_be_bytes()]));
+        Row { key_id: KeyId::new(seed, [0; 24]), ..row }
+    }));
+    let old_nodes = cluster.list_nodes();
+    let mut backups = take_backups(&cluster, &old_nodes);
+    for (_, backup) in &mut backups {
+        backup.catalog.raise_rows(lost_rows.clone());
+    }
+    restore_disks(&mut cluster, &backups);
+    cluster.run_for(10 * SECOND);
+    let added = [(); 6].map(|()| cluster.add_node());
+    cluster.change_layout(&added, &[]);
+    cluster.run_for(2 * SECOND);
+    let key_id = loop {
+        let KeyRecord { key_id, holders, .. } = *cluster.create_key(Scheme::Ed25519).record;
+        if holders.iter().filter(|holder| old_nodes.contains(holder)).count() >= 3 {
+            break key_id;
+        }
+    };
+    for _ in 0..20 {
+        let (_, duration) = measure_refresh(&mut cluster, key_id);
+        assert!(duration < FAST_DURATION, "{duration:?}");
+        cluster.run_for(SECOND / 10);
     }
 }
 
