@@ -92,6 +92,8 @@ struct Scan {
 #[derive(Default)]
 pub(super) struct Suspensions {
     keys: BTreeMap<KeyId, SuspendedKey>,
+    /// Those of `keys` without a silent holder, which only a probe retries.
+    refused_keys: BTreeSet<KeyId>,
     /// The keys without [`SuspendedKey::has_share`].
     missing_share_count: usize,
     /// The silent holders for which suspended keys or rechecks wait.
@@ -141,6 +143,9 @@ impl Suspensions {
     pub(super) fn check_invariants(&self) -> InvariantResult {
         let expected_count = self.keys.values().filter(|key| !key.has_share).count();
         require_equal("missing_share_count", self.missing_share_count, expected_count)?;
+        let refused = self.keys.iter().filter(|(_, key)| key.find_silent_holder().is_none());
+        let is_indexed = refused.map(|(key_id, _)| key_id).eq(&self.refused_keys);
+        require_equal("whether refused_keys matches keys", is_indexed, true)?;
         let is_overlooked = self.keys.values().any(|key| key.is_due) && !self.is_scan_due();
         require_equal("whether a due key has no scan", is_overlooked, false)
     }
@@ -250,6 +255,7 @@ impl Reconciler {
         *self.task_counts.entry((key.get_state(), true)).or_default() += 1;
         self.suspensions.missing_share_count += usize::from(!key.has_share);
         self.suspensions.awaited_holders.extend(awaited_holders);
+        self.suspensions.refused_keys.extend(key.find_silent_holder().is_none().then_some(key_id));
         self.suspensions.keys.insert(key_id, key);
         true
     }
@@ -257,6 +263,7 @@ impl Reconciler {
     /// Removes the suspension of `key_id`, and opens no task.
     pub(super) fn remove_suspension(&mut self, key_id: &KeyId) -> Option<SuspendedKey> {
         let key = self.suspensions.keys.remove(key_id)?;
+        self.suspensions.refused_keys.remove(key_id);
         self.task_counts.entry((key.get_state(), true)).and_modify(|count| *count -= 1);
         self.suspensions.missing_share_count -= usize::from(!key.has_share);
         Some(key)
@@ -368,13 +375,13 @@ impl Reconciler {
         let start = self.suspensions.last_probe.map_or(Unbounded, Excluded);
         let free_count =
             MAX_PROBE_COUNT.min(context.limits.recovery_window).saturating_sub(probes.len());
-        let keys = self.suspensions.list_keys(start).take(free_count);
-        let keys: Vec<_> = keys.map(|(key_id, key)| (*key_id, key.find_silent_holder())).collect();
+        let refused_keys = self.suspensions.refused_keys.range((start, Unbounded));
+        let key_ids: Vec<_> = refused_keys.take(free_count).copied().collect();
         // A tick without a free slot keeps the cursor. Only the end of the keys resets it.
         if free_count > 0 {
-            self.suspensions.last_probe = keys.last().map(|(key_id, _)| *key_id);
+            self.suspensions.last_probe = key_ids.last().copied();
         }
-        for (key_id, _) in keys.into_iter().filter(|(_, holder)| holder.is_none()) {
+        for key_id in key_ids {
             self.resume_task(context, key_id);
             probes.push(key_id);
         }

@@ -491,3 +491,25 @@ fn probes_retry_every_refused_key_during_a_lasting_fault() {
     });
     assert!(counts.iter().all(|(retried, held)| retried == held), "{counts:?}");
 }
+
+/// P6: the keys that wait for a silent holder take no slot from the probes.
+#[test]
+fn refused_keys_are_probed_in_time_among_keys_with_a_silent_holder() {
+    let limits = Limits { recovery_window: 4, ..Limits::default() };
+    let (mut cluster, key_ids) = start_with_keys(7, 400, limits);
+    let silent_nodes = [2, 3, 4].map(NodeId);
+    let holders = [REQUESTER, NodeId(5), NodeId(6), NodeId(7)];
+    let refused_count = select_keys(&cluster, &key_ids, &holders).len();
+    silent_nodes.into_iter().for_each(|node_id| cluster.crash_node(node_id));
+    cluster.replace_node(REQUESTER);
+    cluster.set_disk_full(REQUESTER, true);
+    cluster.run_for(60 * SECOND);
+    let requests = record_messages(&mut cluster, |_, _, message| match message {
+        Message::Repair(RepairMessage::Request { target, .. }) => Some(target.key_id),
+        _ => None,
+    });
+    cluster.run_for((refused_count as u32 / 4 + 4) * SECOND);
+    let retried: BTreeSet<_> = requests.take().into_iter().collect();
+    assert!(refused_count > 8, "refused_count {refused_count}");
+    assert_eq!(retried.len(), refused_count);
+}
