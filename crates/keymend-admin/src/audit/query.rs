@@ -192,6 +192,10 @@ impl Query<'_> {
                     .add_checkpoint(sequence, time_ms);
                 self.rows.lock().add_witness(index, node_id, unsigned_events.drain(..));
                 self.coverage.lock().add_checkpoint(signer, time_ms);
+                // A replacement has continued the log, and has logged the events of its ring.
+                if let Some(last) = last_checkpoint.filter(|(key, _)| has_end && *key != signer) {
+                    self.coverage.lock().add_directory_end(last, true);
+                }
                 (last_checkpoint, has_end) = (Some((signer, time_ms)), true);
                 if let Some(checkpoint) = checkpoint_without_ring.take() {
                     self.coverage.lock().missing_rings.insert(checkpoint, time_ms);

@@ -389,6 +389,39 @@ async fn query_reports_three_replaced_nodes_whose_archives_lack_the_open_file() 
     }
 }
 
+/// The checkpoints before and after a rotation can have the same time. The archive's last one is then
+/// as new as the volume's last one of that incarnation, as is that of these copies without a ring.
+#[tokio::test(flavor = "multi_thread")]
+async fn query_accepts_logs_that_replacements_continue_after_a_rotation() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let load_key =
+        |node_id| SigningKey::from_seed(open_directory(&cluster, node_id).get_incarnation_seed());
+    let get_directory = |name: &str, node_id| workspace.get_path(&format!("{name}/{node_id}"));
+    for node_id in 1..=3 {
+        let path = find_log_file(&workspace, &node_id.into());
+        wait_until("the log has a checkpoint", || {
+            fs::read_to_string(&path).unwrap().contains(r#","checkpoint":"#)
+        });
+        cluster.kill_node(NodeId(node_id)).await.unwrap();
+        let [volume, archive] = ["volume", "archive"].map(|name| get_directory(name, node_id));
+        fs::create_dir_all(&volume).unwrap();
+        fs::rename(path.parent().unwrap(), &volume).unwrap();
+        fs::create_dir_all(&archive).unwrap();
+        for path in list_log_files(&volume).unwrap().iter().map(|file| file.get_path()) {
+            fs::copy(&path, archive.join(path.file_name().unwrap())).unwrap();
+        }
+        cluster.destroy_node(NodeId(node_id)).await.unwrap();
+        cluster.replace_node(NodeId(node_id)).await.unwrap();
+        workspace.run_command("cluster status --wait=5m");
+    }
+    cluster.kill_all_nodes();
+    (1..=5).for_each(|node_id| extend_log(&get_directory("volume", node_id), load_key(node_id)));
+    workspace.run_command("audit query --logs volume");
+    workspace.run_command("audit query --logs archive volume");
+    workspace.expect_error(4, "audit query --logs archive volume/4 volume/5", "nodes 1, 2, 3 are");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn query_reports_three_archives_whose_nodes_have_started_another_log() {
     let workspace = Workspace::new();
