@@ -177,13 +177,14 @@ async fn import_keys(
             bail!("this command cannot get the import key of its holder {failure}");
         }
         selection?;
-        let dealings = (dealings.get(&entry.key_id).cloned())
+        let dealings = (dealings.get(&entry.key_id))
             .context("no file has a dealing for the present import keys of its holders")?;
         ensure!(
             !plan.import.is_restore || dealings.len() >= THRESHOLD,
             "a restore needs the dealing files of {THRESHOLD} custodians, but got {}",
             dealings.len()
         );
+        let dealings = dealings.iter().copied().cloned().collect();
         let arguments =
             ImportArguments { import_id, entry, proof: tree.build_proof(offset), dealings };
         arguments.verify_public_key()?;
@@ -245,13 +246,13 @@ struct DealingFiles<'a> {
 }
 
 /// Skips the dealings for import keys that their holders no longer have.
-fn read_dealings(
-    files: &mut DealingFiles<'_>,
+fn read_dealings<'a>(
+    files: &'a mut DealingFiles<'_>,
     plan: &Plan,
     current: &ImportKeys,
-) -> Result<BTreeMap<KeyId, Vec<SourceDealing>>> {
+) -> Result<BTreeMap<KeyId, Vec<&'a SourceDealing>>> {
     let (import_id, mut dealings) =
-        (plan.import.compute_id(), BTreeMap::<_, Vec<SourceDealing>>::new());
+        (plan.import.compute_id(), BTreeMap::<_, Vec<&SourceDealing>>::new());
     for path in &files.paths[files.contents.len()..] {
         let file = DealingFile::load(path)?;
         let actual = file.import_id;
@@ -264,7 +265,7 @@ fn read_dealings(
         if current.select_recipients(key_id).map(hash_recipients) == Ok(*recipients) {
             let of_key = dealings.entry(*key_id).or_default();
             of_key.retain(|earlier| earlier.dealer != dealing.dealer);
-            of_key.push(dealing.clone());
+            of_key.push(dealing);
         }
     }
     Ok(dealings)

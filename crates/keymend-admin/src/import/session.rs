@@ -100,7 +100,7 @@ pub async fn erase_import_keys(client: &Client, import: &Import) -> Result<()> {
     let import_id = import.compute_id();
     let step = TransferStep::CloseImport(import_id);
     let mut failures = ask_all_nodes(client, get_first_namespace(import)?, step).await.failures;
-    // I2: a node erases its key when it learns of the cancellation, and then refuses this step.
+    // I2: a node of 0.2.0-alpha.4 erases its key at the cancellation, and then refuses this step.
     let cancellation = format!("import_id {import_id} is cancelled");
     failures.retain(|_, failure| !failure.contains(&cancellation));
     let message = format!(

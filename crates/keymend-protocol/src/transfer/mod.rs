@@ -68,7 +68,14 @@ impl Transfers {
                 self.open_import(context, &request, *import_id).map(Some)
             }
             TransferStep::CloseImport(import_id) => {
-                find_import(context, &request, *import_id).map(|_| {
+                // I2: the client can also close an import that has expired or is cancelled.
+                let is_own_import = (context.cluster.get_imports().get(import_id))
+                    .is_some_and(|import| import.client == request.authorization.client);
+                let approval = match is_own_import {
+                    true => Ok(()),
+                    false => find_import(context, &request, *import_id).map(drop),
+                };
+                approval.map(|()| {
                     self.import_keys.remove(import_id);
                     Some(TransferOutput::Closed)
                 })

@@ -243,6 +243,21 @@ async fn close_of_a_cancelled_import_needs_the_answer_of_every_node() {
 
 /// I2
 #[tokio::test(flavor = "multi_thread")]
+async fn close_of_an_expired_import_succeeds() {
+    let workspace = Workspace::new();
+    let _cluster = workspace.start_cluster(5).await;
+    let manifest = format!("scheme,public_key\n{ECDSA},{}", compute_point(7));
+    let proposal = workspace.prepare_proposal(&manifest);
+    workspace.run_command(&format!("{proposal} --valid-for 10s {APPROVAL}"));
+    let state = ClusterFile::load_state(workspace.get_path("cluster.json")).unwrap();
+    let expires_at_ms = state.get_imports().values().next().unwrap().expires_at_ms;
+    let expiry = std::time::UNIX_EPOCH + std::time::Duration::from_millis(expires_at_ms);
+    crate::support::wait_until("the import has expired", || expiry.elapsed().is_ok());
+    workspace.run_command("import close --plan plan");
+}
+
+/// I2
+#[tokio::test(flavor = "multi_thread")]
 async fn completed_import_succeeds_again_after_its_cancellation() {
     let workspace = Workspace::new();
     let _cluster = workspace.start_cluster(5).await;
