@@ -283,6 +283,33 @@ async fn uncommitted_change_of_one_node_enters_no_cluster_file() {
     assert_ne!(fetch_node_state(&cluster, 2).await.get_move_rate().keys_per_second, 1);
 }
 
+/// T12: a client uses a forced change that 3 nodes report, and leaves it out of its file.
+#[tokio::test(flavor = "multi_thread")]
+async fn uncommitted_change_of_three_nodes_enters_no_cluster_file() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    workspace.run_command(SYNC);
+    workspace.write_file("other.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&format!("layout set-rate 1 --offline {APPROVAL}"));
+    let client =
+        Client::from_files(workspace.get_path("other.json"), workspace.get_path("client.key"))
+            .unwrap();
+    for node_id in [1, 2, 3].map(NodeId) {
+        cluster.copy_cluster_file(node_id).unwrap();
+    }
+    workspace.build_command("cluster sync").output().unwrap();
+    let fetch_changes = async {
+        while client.get_cluster_state().get_move_rate().keys_per_second != 1 {
+            for node_id in [1, 2, 3].map(NodeId) {
+                client.fetch_cluster_state(node_id).await.unwrap();
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), fetch_changes).await.unwrap();
+    client.update_cluster_file().await;
+    assert!(!workspace.read_file("other.json").contains("move_rate"));
+}
+
 /// The proxies stall after fewer bytes than the first change has.
 #[tokio::test(flavor = "multi_thread")]
 async fn client_downloads_only_what_follows_its_head() {
