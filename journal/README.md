@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, and what failed. Its figures are those of its own commit.
-[bugs/](bugs) has one file per fixed bug.
+[bugs/](bugs) has one file per bug, fixed or open.
 
 - [Curve arithmetic with ADX](adx-arithmetic.md)
 - [Anonymous HTTP traffic](anonymous-traffic.md)
@@ -43,6 +43,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An erasure leaves a certificate (T7)](erasure-certificates.md)
 - [The event loop: threads, wake-ups and the allocator](event-loop.md)
 - [The guard of a fencing, and salvage](fencing-guard.md)
+- [The final check of 0.2.0-alpha.5](final-check.md)
 - [ECDSA with five holders](five-holders.md)
 - [Many clients beside a flapping zone](flapping-zone-and-many-clients.md)
 - [Flow control on slow links](flow-control.md)

@@ -6,3 +6,49 @@
    Does the main job still hold there while a zone is slow, cut off, rebuilt and restarted? One machine cannot say: 48 nodes with a zone down saturate its 32 cores.
 2. Do the larger catalog pages and the fixes of the repair schedule hold with 10 million keys and 1,000 clients? That cluster needs 70 GB of memory and 4 cores per node.
 3. That run had 6,120 late requests beside the flapping zone, most of them on one load machine, where 0.2.0-alpha.4 had 1,154. Is that a regression of the SDK? It needs real cuts and delays, but only few keys.
+
+## A first run of the main job, at a5e72c22
+
+48 machines with 2 cores and IFMA, with the load and the faults of [scaling.md](../docs/reference/scaling.md#48-machines-with-2-cores), in one run. None of 460,000 requests was late beside the slow, cut, rebuilt and restarted zone, and the slowest took 216 ms.
+All 100,122 rebuilt shares were equal. The zone had its shares after 0.5 to 1.1 s, except node 15 after 2.3 s, but **it was ready only after 4 to 11.3 s.**
+Node 15's host withheld 1.15 of its 2 cores. Its event loop waited 450 µs for a core, so it paced its setups, and it alone still built them after 4 s.
+
+## Ten million keys, at 84820e66
+
+One run; scaling.md has its results, and those of 0.2.0-alpha.4 are below. The hosts withheld 9% of the cores on average. The monitor's report exceeded what could be copied, so **the rebuilt shares were not compared** in this run.
+The last fault was a cap of 10 disk operations per second, where the earlier run had frozen the disk.
+
+| The replacement, while | Rebuild, s; alpha.4 | Late; alpha.4 | Computing | Sending | Disk | Withheld | Waiting |
+|---|---|---|---|---|---|---|---|
+| Its zone flaps | 26.0; 19.4 | **6,120**; 1,154 | 36% | 27% | 1% | 3% | 33% |
+| A helper has 10% of its CPU | 26.2; 16.6 | 0; 50 | 40% | 27% | 1% | 20% | 12% |
+| A helper loses 5% of its packets | 25.1; 29.7 | 0; 3 | 45% | 30% | 1% | 11% | 12% |
+| A helper's disk stalls | 20.1; 13.9 | 0; 7 | 49% | 33% | 1% | 4% | 13% |
+
+The limit of a rebuild is 6.9 s. The replacements were busy: they computed for 37 to 45 core-seconds, against 25 to 30 in the earlier run on other hosts. One run each cannot attribute that to the code.
+The catalog took 33 to 55 s after each rebuild, where it took 2 to over 4 minutes. Creating the keys took 1,592 s, against 1,342.
+
+### The flapping zone
+
+The 4 load machines had 111, 209, 4,234 and 1,566 late requests, all during or just after the cuts. On the worst, nearly every request of a cut was late, whatever its scheme. Of the 6,120, `attribute-late` finds a starved holder for 1,171.
+The load machines' own CPU time was not sampled.
+
+We then ran both SDKs against the same nodes: 48 machines with 2 cores and 12,000 keys, and 250 clients with 1,000 signatures/s, 6 ms nearer to the zone that is cut 3 times.
+
+| Of 22,237 requests | a082da2f | 84820e66 |
+|---|---|---|
+| Late; CPU time of the clients, on 8 cores | 8; 17 s | 29; 27 s |
+| The same on 3 cores | 4; 16 s | 7; 21 s |
+
+**Neither reproduces the thousands, and the new SDK is no better.** Its [probes of a whole zone](flapping-zone-and-many-clients.md) redial 16 nodes per client, which costs 2 to 3 s of CPU time per cut.
+That may have saturated a slower load machine, so it can be a regression; it is not shown. Probes without a redial were not built, because no run here could show their gain.
+
+## Single runs of open bugs
+
+| Case | Result |
+|---|---|
+| `combined/main-job`, on 32 cores without IFMA | 1,151 late, and 298 without the batches |
+| A slow zone with 48 nodes on 16 cores, at 2,600 signatures/s | 564 late |
+| `small/three-disks`, on 8 cores without IFMA | 41 late; none in a [later run](bugs/lost-keys-consumed-voles.md) |
+| `gray-failures/zone-flapping`: 3 of 9 nodes flap while a fourth is rebuilt | A model tester saw 2 HTTP requests that were up to 140 ms late. The scenario passed its one run |
+| `connection-burst-deadline` with outdated cluster files | The one run collapsed |

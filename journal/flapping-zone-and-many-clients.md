@@ -26,7 +26,7 @@ Calls over 120 ms; over 200 ms; late, of about 7,200, with 24 nodes and 150 clie
 | All | 336; 10; 0 | 349; 32; 0 |
 
 With 12 nodes and 100 clients, 8 runs had 7 late calls before and none after. About one call per client and cut remains slow, which is the limit without heartbeats.
-The simulator has no steal time and no rebuild, so **it explains the mechanism and not the 1,108.** The full-size run was not repeated.
+The simulator has no steal time and no rebuild, so **it explains the mechanism and not the 1,108.** A later [full-size run](final-check.md#the-flapping-zone) was worse.
 
 ## What failed
 

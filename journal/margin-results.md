@@ -71,4 +71,4 @@ The first row saturated its cores, and has no run of a082da2f beside it. In the 
 | Ed25519 bursts, and their CPU | Wake-ups and cold caches, which trade against latency | [client-admission.md](client-admission.md) |
 | Creations | The machines compute and send for 76% of the time | [dealing-batches.md](dealing-batches.md) |
 | Growth, and 1,000 nodes | One machine's cores. No run of 1,000 nodes was usable | [growth-profiles.md](growth-profiles.md) |
-| The large cluster | Not run again. The catalog and the flapping zone were measured only on one machine and in the simulator | [large-catalog-pages.md](large-catalog-pages.md), [flapping-zone-and-many-clients.md](flapping-zone-and-many-clients.md) |
+| The large cluster | A replacement is busy for 88% of its rebuild, and the clients' redials may delay them in a flapping zone ([one run](final-check.md#ten-million-keys-at-84820e66)) | [large-catalog-pages.md](large-catalog-pages.md), [flapping-zone-and-many-clients.md](flapping-zone-and-many-clients.md) |

@@ -49,3 +49,6 @@ The density then extends from the first missing key upwards. This only changes w
 
 **Test.** `repair_schedule::missing_keys_are_repaired_in_ranges_after_an_outage_in_the_middle_of_a_pass` stops the zone after the pass has stored 32 of its keys, with samples of 16.
 It saw 1,278 requests for single keys without the fix, and none with it.
+
+**Benchmark.** Three runs at 84820e66, on an idle machine of the same kind, were complete 11.4, 26.8 and 23.4 s after the outage. Approvals took 1.9 to 2.3 s, and no node exceeded 1,468 MB.
+The two slower runs leave little margin; their cause was not measured. a082da2f lacks the benchmark, so it has no run beside these.
