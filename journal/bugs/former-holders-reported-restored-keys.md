@@ -6,8 +6,8 @@
 
 **Fix.** A row above everything that a lost key's task knows queues its next round at once, in the lane of retries, which delays no repair. The row decides nothing: the round asks the holders as before.
 
-**Another cell.** A former holder that shares no cell with the new holders gets no row, and waited for its recheck. It does see the restore's approval, which disables the key.
-While a restore is open whose layout places a lost, disabled key in a cell without this node, the node rechecks that key every 1 to 2 s. The approval ends the longer backoff. Only the time of a round changes, not what it decides.
+**Another cell.** A former holder that shares no cell with the new holders gets no row, and waited for its recheck. It does see the restore's approval, which disables the key unless a freeze covers it. A model tester found that the first fix omitted frozen keys, and so every large restore.
+While a restore is open whose layout places a lost key that is disabled or frozen in a cell without this node, the node rechecks that key every 1 to 2 s. The approval ends the longer backoff. Only the time of a round changes, not what it decides.
 
 **Cost.** Up to 10 times the rechecks for those keys, until they arrive or the restore expires or is cancelled. They stay in their lane, within its 1,000 per second. Each change of the cluster state scans the tasks while a restore is open.
 

@@ -307,7 +307,10 @@ fn restore_of_a_key_that_is_lost_during_its_move_permits_the_retirement() {
 
 /// Loses a key's 5 disks in a cell of 12, and restores it into the layout of `change_layout`. Counts
 /// the former holders that report it as unrecoverable 3 s later.
-fn count_reports_after_restore(change_layout: impl FnOnce(&mut Cluster, KeyId)) -> usize {
+fn count_reports_after_restore(
+    is_frozen: bool,
+    change_layout: impl FnOnce(&mut Cluster, KeyId),
+) -> usize {
     let (mut cluster, key, key_id, holders) = start_with_key(5);
     let mut source = prepare_restore(&mut cluster, &key);
     set_move_rate(&mut cluster, 1, 0);
@@ -328,7 +331,15 @@ fn count_reports_after_restore(change_layout: impl FnOnce(&mut Cluster, KeyId)) 
     let newest = state.get_newest_layout().unwrap();
     assert!(holders.iter().any(|holder| !newest.is_holder(key_id.get_seed(), *holder)));
     source.import.layout = newest.get_id();
-    cluster.set_key_status(key_id, KeyStatus::Disabled);
+    if is_frozen {
+        let (target, operator) =
+            (FreezeTarget::Cluster, cluster.get_operator_keys()[0].get_public_key());
+        let freeze = Freeze { target, operator, frozen_at_ms: 0, reason: String::new() };
+        let change = cluster.approve_records(vec![Record::Freeze(freeze)]);
+        assert!(cluster.publish_proposal(&change));
+    } else {
+        cluster.set_key_status(key_id, KeyStatus::Disabled);
+    }
     cluster.approve_import(&source);
     let arguments = open_and_deal(&mut cluster, &source);
     import_key(&mut cluster, &arguments).unwrap();
@@ -339,12 +350,12 @@ fn count_reports_after_restore(change_layout: impl FnOnce(&mut Cluster, KeyId)) 
 /// R6, X3: a former holder takes no part in the restore.
 #[test]
 fn former_holders_stop_reporting_a_restored_key_at_once() {
-    assert_eq!(count_reports_after_restore(|cluster, _| cluster.change_layout(&[], &[])), 0);
+    assert_eq!(count_reports_after_restore(false, |cluster, _| cluster.change_layout(&[], &[])), 0);
 }
 
 #[test]
 fn former_holders_in_another_cell_stop_reporting_a_restored_key_at_once() {
-    let report_count = count_reports_after_restore(|cluster, key_id| {
+    let move_to_new_cell = |cluster: &mut Cluster, key_id: KeyId| {
         let former = Vec::from_iter((1..=12).map(NodeId));
         let added = [(); 5].map(|()| cluster.add_node());
         let number = cluster.get_cluster_state().get_newest_layout().unwrap().get_layout().number;
@@ -363,8 +374,10 @@ fn former_holders_in_another_cell_stop_reporting_a_restored_key_at_once() {
         cluster.publish_records(vec![Record::Layout(layouts.into_iter().find(moves_key).unwrap())]);
         // The restore falls between two rounds of the former holders, which are 20 s apart.
         cluster.run_for(45 * SECOND);
-    });
-    assert_eq!(report_count, 0);
+    };
+    let report_counts =
+        [false, true].map(|is_frozen| count_reports_after_restore(is_frozen, move_to_new_cell));
+    assert_eq!(report_counts, [0, 0]);
 }
 
 /// X3, P9, V7
