@@ -5,18 +5,21 @@ A directed test then restored 3 former holders of a moved and erased key, and dr
 
 **Cause.** A certificate suspends such a share at once, but the node erases it only after its own count of the waiting period. A suspended share is in no count, so the node reported 0.
 
-**Fix.** A drained node reports no count instead of 0 while it has a suspended share that awaits its own count, or that it may erase now. The guard treats it like a stopped node.
+**Fix.** A node reports no count instead of 0 while it has a suspended share that awaits its own count, or that it may erase now, and a holder of that version is drained. The guard treats it like a stopped node.
 
-**Argument (L4).** The guard needs a count of 0 from 3 holders of every possible key, so at most 2 such shares leave the cluster. The change only withholds evidence, and the wait ends with the waiting period.
+**Argument (L4).** The guard needs a count of 0 from 3 holders of every possible key, so no holder of a version leaves while 3 of them have such a share. The change only withholds evidence, and the wait ends with the waiting period.
 
 | Option | Why not |
 |---|---|
 | Count the share in `awaiting_move` | One restored node would block the retirement for a whole waiting period. Not built |
+| Withhold the count only on a drained node | The first fix. A model tester then drained and retired the 3 nodes one at a time, and each left with its share |
+| Withhold it whichever node is drained | It passes the tests of the bug, but would delay the removal of any dead node |
 | Withhold the count only until the period is counted | The first node reported 0 before its erasure, and the test still failed |
 | Withhold it for any suspended share | An erasure can wait without end for a dead holder, which only that retirement removes. Not built |
 
 **Cost.** If such nodes and the stopped ones could be 3 holders, the retirement waits for up to a waiting period. Its blocker says that they "have not counted their keys yet".
 
-**Limit.** A suspended share whose period is counted, and whose erasure waits for a silent holder, delays no retirement. The backups from which the nodes were restored have these shares too.
+**Limits.** Nodes that are each restored only after the previous one's removal leave with their shares, as stopped nodes do. A suspended share whose period is counted, and whose erasure waits for a silent holder, delays no retirement. The backups from which the nodes were restored have these shares too.
 
-**Tests.** `retirement::retirement_removes_no_three_restored_shares_of_an_erased_key` failed without the fix. `two_restored_shares_of_an_erased_key_delay_no_retirement` bounds the cost.
+**Tests.** `retirement::retirement_removes_no_three_restored_shares_of_an_erased_key` failed without the fix. So did `successive_retirements_remove_no_three_restored_shares_of_an_erased_key` with the first one.
+`two_restored_shares_of_an_erased_key_delay_no_retirement` and `restored_shares_of_an_erased_key_delay_no_retirement_of_another_node` bound the cost.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::event::Event;
 use crate::key::{ErasureCertificate, KeyEntry, PackedEntry};
-use crate::{Context, KeyId};
+use crate::{Context, KeyId, NodeId};
 
 struct HeldCertificate {
     certificate: Arc<ErasureCertificate>,
@@ -79,15 +79,19 @@ impl Context {
         self.keys.erased.find_in_force(key_id).is_some()
     }
 
-    /// L4: returns whether this node is drained, and has a suspended share that it erases at the end of
-    /// its own count of the waiting period, or now. A retirement would remove its disk with that share.
+    /// L4: returns whether this node has a suspended share that it erases at the end of its own count of
+    /// the waiting period, or now, and a holder of that version is drained. Otherwise successive
+    /// retirements could each remove one disk with such a share.
     pub(crate) fn is_drained_with_suspended_share(&self) -> bool {
-        let awaits_erasure = |(key_id, held): (&KeyId, &HeldCertificate)| {
-            held.suspended.as_ref().is_some_and(|entry| !entry.versions.is_empty())
-                && (self.awaits_own_count(key_id) || self.can_erase_key(key_id))
+        let Some(newest) = self.cluster.get_newest_layout() else { return false };
+        let is_drained = |holder: &NodeId| {
+            newest.find_cell(*holder).is_none() && !self.cluster.is_removed(*holder)
         };
-        self.cluster.get_newest_layout().is_some_and(|newest| newest.find_cell(self.id).is_none())
-            && self.keys.erased.0.iter().any(awaits_erasure)
+        self.keys.erased.0.iter().any(|(key_id, held)| {
+            let mut versions = held.suspended.iter().flat_map(|entry| &entry.versions);
+            versions.any(|version| version.record.holders.iter().any(is_drained))
+                && (self.awaits_own_count(key_id) || self.can_erase_key(key_id))
+        })
     }
 
     /// K4: returns the certificate of `key_id`, if the node has nothing else of that key. It still shows

@@ -448,6 +448,13 @@ const WAITING_PERIOD: std::time::Duration = std::time::Duration::from_secs(200);
 /// Moves and erases a key, restores `restored_count` former holders to before that, and drains them.
 /// The certificate suspends their shares, which then await those nodes' own count of the period (T7).
 fn drain_restored_holders_of_an_erased_key(restored_count: usize) -> (Cluster, KeyId) {
+    let (mut cluster, key_id, restored) = restore_holders_of_an_erased_key(restored_count);
+    cluster.change_layout(&[], &restored);
+    assert_eq!(count_shares(&cluster, key_id), restored_count);
+    (cluster, key_id)
+}
+
+fn restore_holders_of_an_erased_key(restored_count: usize) -> (Cluster, KeyId, Vec<NodeId>) {
     let (mut cluster, key, key_id, former_holders) = start_with_key(5);
     cluster.wait_until_settled(&key);
     let restored = &former_holders[..restored_count];
@@ -463,9 +470,7 @@ fn drain_restored_holders_of_an_erased_key(restored_count: usize) -> (Cluster, K
     cluster.run_for(20 * SECOND);
     assert_eq!(count_shares(&cluster, key_id), 0);
     crate::mixed_backups::restore_disks(&mut cluster, &backups);
-    cluster.change_layout(&[], restored);
-    assert_eq!(count_shares(&cluster, key_id), restored_count);
-    (cluster, key_id)
+    (cluster, key_id, restored.to_vec())
 }
 
 fn count_shares(cluster: &Cluster, key_id: KeyId) -> usize {
@@ -477,6 +482,27 @@ fn retirement_removes_no_three_restored_shares_of_an_erased_key() {
     let (mut cluster, key_id) = drain_restored_holders_of_an_erased_key(3);
     assert!(cluster.run_until(WAITING_PERIOD + 60 * SECOND, can_retire));
     assert!(count_shares(&cluster, key_id) < 3, "the retirement removes 3 shares");
+}
+
+#[test]
+fn successive_retirements_remove_no_three_restored_shares_of_an_erased_key() {
+    let (mut cluster, key_id, restored) = restore_holders_of_an_erased_key(3);
+    let mut removed_count = 0;
+    for node_id in restored {
+        cluster.change_layout(&[], &[node_id]);
+        assert!(cluster.run_until(WAITING_PERIOD + 60 * SECOND, can_retire));
+        removed_count += list_shares(&cluster, node_id, key_id).len();
+        cluster.retire_old_layouts();
+    }
+    assert!(removed_count < 3, "the retirements remove 3 shares");
+}
+
+#[test]
+fn restored_shares_of_an_erased_key_delay_no_retirement_of_another_node() {
+    let (mut cluster, key_id, _) = restore_holders_of_an_erased_key(3);
+    cluster.change_layout(&[], &[NodeId(12)]);
+    assert!(cluster.run_until(20 * SECOND, can_retire), "{:?}", list_blockers(&cluster));
+    assert_eq!(count_shares(&cluster, key_id), 3);
 }
 
 #[test]

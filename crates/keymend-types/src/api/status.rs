@@ -348,7 +348,7 @@ pub struct KeyCounts {
     pub by_holder_count: [usize; HOLDER_COUNT + 1],
     /// Keys of which the node now has a version, in any stage, with other holders than in the newest
     /// layout; `None` until a sweep has finished with that layout and, for 0, the recovery is complete
-    /// and a drained node awaits no erasure of a suspended share.
+    /// and the node awaits no erasure of a suspended share that has a drained holder.
     pub awaiting_move: Option<usize>,
     /// The silent holders that may have the third share of an interrupted creation that awaits a
     /// move. It blocks a retirement until they answer or are replaced.
