@@ -376,6 +376,17 @@ fn removed_target_of_a_symbolic_link_is_created_again() {
     }
 }
 
+/// D2: a restarted node need not write its identity file again.
+#[test]
+fn identity_file_is_watched_before_the_first_write() {
+    let path = TempDir::new().unwrap();
+    drop(initialize_directory(path.path()).unwrap());
+    let directory = open_directory(path.path()).unwrap();
+    let identity_path = path.path().join("identity");
+    fs::remove_file(&identity_path).unwrap();
+    assert_eq!(directory.find_changed_file(), Some(identity_path));
+}
+
 /// D2: backup programs and configuration management raise no alarm.
 #[test]
 fn copying_linking_and_chmod_are_no_change() {

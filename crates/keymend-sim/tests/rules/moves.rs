@@ -164,6 +164,21 @@ fn rebuilt_holder_never_reports_that_no_key_awaits_a_move() {
     });
 }
 
+/// L4: the cell keeps its majority, so no unfinished handover withholds the count.
+#[test]
+fn rebuilt_holder_without_a_handover_never_reports_that_no_key_awaits_a_move() {
+    let (mut cluster, _, _, [holder, drained, ..]) = start_with_key(9);
+    set_move_rate(&mut cluster, 1, 0);
+    cluster.change_layout(&[], &[drained]);
+    cluster.run_for(SECOND);
+    cluster.replace_node(holder);
+    cluster.wait_until("the holder counts its key", |cluster| {
+        let status = cluster.get_node(holder).get_status();
+        assert_ne!(status.keys.awaiting_move, Some(0));
+        status.keys.awaiting_move == Some(1)
+    });
+}
+
 /// V3, P6: the departing holders repeat the move, and only this holder still prepares their dealings.
 #[test]
 fn new_holder_that_missed_the_settle_certificate_obtains_it_despite_repeated_dealings() {

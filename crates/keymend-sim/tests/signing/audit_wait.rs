@@ -177,6 +177,22 @@ fn every_working_log_stores_the_event_and_stalled_ones_delay_signing_only_until_
 
 /// P4
 #[test]
+fn stalled_signers_wait_for_the_log_of_a_holder_that_does_not_sign() {
+    let (mut cluster, key) = start_with_key(Scheme::Ed25519, StallPolicy::Sign);
+    slow_volumes(&mut cluster, &[1, 2, 3, 4], [60_000, 0]);
+    slow_volumes(&mut cluster, &[5], [0, 1000]);
+    cluster.set_frame_hook(|_, recipient, frame| match frame.message {
+        Message::Sign(SignMessage::AuditCopy { .. }) => Verdict::Deliver,
+        Message::Sign(_) if recipient == NodeId(5) => Verdict::Drop,
+        _ => Verdict::Deliver,
+    });
+    for _ in 0..3 {
+        assert_eq!(sign_and_list_logs(&mut cluster, &key).unwrap().1, [5]);
+        cluster.run_for(Duration::from_secs(2));
+    }
+}
+
+#[test]
 fn paused_holders_do_not_stop_a_key_whose_other_logs_are_stalled() {
     let (mut cluster, key) = start_with_key(Scheme::Ed25519, StallPolicy::Sign);
     slow_volumes(&mut cluster, &[1, 2], [0, 60_000]);

@@ -87,6 +87,22 @@ fn events_of_changes_and_keys_start_a_sync() {
     }
 }
 
+/// R10
+#[test]
+fn probe_writes_to_an_idle_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut thread = open_audit_thread(directory.path(), 1 << 20);
+    thread.write_lines(true, true).unwrap();
+    let path = keymend_store::audit::list_log_files(directory.path()).unwrap()[0].get_path();
+    let measure_log = || std::fs::metadata(&path).unwrap().len();
+    for needs_probe in [false, true] {
+        let byte_count = measure_log();
+        thread.health.needs_probe.store(needs_probe, Relaxed);
+        thread.write_lines(false, false).unwrap();
+        assert_eq!(measure_log() > byte_count, needs_probe);
+    }
+}
+
 #[test]
 fn replayed_spill_file_stays_until_a_sync_succeeds() {
     let (directory, runtime_directory) =
