@@ -1,9 +1,12 @@
 //! Every node is honest, and no action of a scenario is a cause for an alarm.
 
+use std::collections::BTreeMap;
+
 use keymend_protocol::NodeId;
 
 use super::{Rule, Violations};
-use crate::events::LoggedAlarm;
+use crate::events::{EventLog, LoggedAlarm};
+use crate::scenario::Action;
 
 /// Reports each of `alarms`, and each node whose status counted alarms that its log lacks.
 pub fn check_alarms(
@@ -22,15 +25,25 @@ pub fn check_alarms(
     }
 }
 
-/// Like [`check_alarms`], after the approval of one recovery set, for which each node raises one alarm.
+/// Like [`check_alarms`], after the approval of one recovery set. Each node raises one alarm for it,
+/// and one more at each restart.
 pub(super) fn check_alarms_with_backup(
-    alarms: &[LoggedAlarm],
+    events: &EventLog,
     alarm_counts: impl Iterator<Item = (NodeId, u64)>,
     violations: &mut Violations,
 ) {
-    let (mut nodes, mut alarms) = (std::collections::BTreeSet::new(), alarms.to_vec());
-    alarms.retain(|alarm| !(alarm.line.contains("new recovery set") && nodes.insert(alarm.node)));
-    let other_counts = alarm_counts
-        .map(|(node, count)| (node, count.saturating_sub(nodes.contains(&node).into())));
+    let (mut set_alarm_counts, mut alarms) = (BTreeMap::new(), events.alarms.clone());
+    alarms.retain(|LoggedAlarm { node, line }| {
+        if !line.contains("new recovery set") {
+            return true;
+        }
+        let restarts = events.faults.iter().filter(|fault| fault.action == Action::Restart);
+        let count = set_alarm_counts.entry(*node).or_insert(0);
+        *count += 1;
+        *count > 1 + restarts.filter(|fault| fault.node == *node).count()
+    });
+    let other_counts = alarm_counts.map(|(node, count)| {
+        (node, count.saturating_sub(set_alarm_counts.contains_key(&node).into()))
+    });
     check_alarms(&alarms, other_counts, violations);
 }

@@ -72,9 +72,7 @@ pub fn check_run(run: &RunRecord) -> Analysis {
     let alarm_counts = running_nodes.map(|(node, state)| (*node, state.alarm_count));
     match run.scenario.keys.imported_count {
         None => check_alarms(&run.events.alarms, alarm_counts, &mut violations),
-        Some(_) => {
-            alarms::check_alarms_with_backup(&run.events.alarms, alarm_counts, &mut violations)
-        }
+        Some(_) => alarms::check_alarms_with_backup(&run.events, alarm_counts, &mut violations),
     }
     check_versions(&run.history, &mut violations);
     let availability = Availability::new(run, &recoveries);

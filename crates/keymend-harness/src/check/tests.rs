@@ -282,6 +282,24 @@ fn rejects_an_alarm_of_an_ended_process_and_one_that_only_the_status_shows() {
 }
 
 #[test]
+fn accepts_the_alarm_of_a_recovery_set_once_and_again_after_each_restart_of_its_node() {
+    for (action, node_id, alarm_count, is_accepted) in [
+        (Action::Restart, 1, 2, true),
+        (Action::Restart, 1, 3, false),
+        (Action::Restart, 2, 2, false),
+        (Action::Replace, 1, 2, false),
+    ] {
+        let mut run = build_run();
+        run.scenario.keys.imported_count = Some(1);
+        let node = NodeId(node_id);
+        run.events.faults.push(ExecutedFault { at_ms: 0.0, action, node, when_recovered: None });
+        let alarm = LoggedAlarm { node: NodeId(1), line: "new recovery set".into() };
+        run.events.alarms = vec![alarm; alarm_count];
+        assert_eq!(run.list_violated_rules().contains(&UnexpectedAlarm), !is_accepted);
+    }
+}
+
+#[test]
 fn rejects_a_slow_or_unfinished_recovery_and_a_premature_completion() {
     let mut run = build_run();
     run.replace_node(1, 1000.0);
