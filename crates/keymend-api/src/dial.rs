@@ -141,7 +141,6 @@ impl PendingLookup {
 /// Returns the first success of `connect` among `addresses`, or else the last error.
 ///
 /// The next attempt starts when one fails or after 250 ms, and the earlier ones continue.
-/// `connect` includes the TLS handshake: a paused process, or a proxy without a backend, accepts sockets.
 pub async fn connect_first<T, F: Future<Output = io::Result<T>>>(
     addresses: Vec<SocketAddr>,
     connect: impl Fn(SocketAddr) -> F,

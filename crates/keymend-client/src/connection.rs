@@ -12,7 +12,6 @@ use http::{HeaderName, HeaderValue, Method, Uri};
 use keymend_api::{INCARNATION_SERVER_NAME, connect_first};
 use keymend_crypto::identity::PublicKey;
 use parking_lot::Mutex;
-use rustls::pki_types::ServerName;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::io::InspectReader;
@@ -129,11 +128,11 @@ impl HttpRequest {
 }
 
 impl Connection {
-    /// Connects to `address`, a `host:port`. It calls `on_connect` after each TCP handshake.
+    /// Connects to `address`, a `host:port`. It calls `on_connect` after the TCP handshake.
     pub(crate) async fn open(
         cluster: &Cluster,
         address: &str,
-        on_connect: impl Fn(),
+        on_connect: impl FnOnce(),
     ) -> Result<Self> {
         Self::run_handshakes(cluster, address, on_connect)
             .await
@@ -143,24 +142,22 @@ impl Connection {
     async fn run_handshakes(
         cluster: &Cluster,
         address: &str,
-        on_connect: impl Fn(),
+        on_connect: impl FnOnce(),
     ) -> Result<Self, BoxError> {
-        let server_name = ServerName::try_from(INCARNATION_SERVER_NAME)?;
         let connect = async |socket_address: SocketAddr| {
             let started = Instant::now();
-            let socket = cluster.environment.connect_socket(socket_address).await?;
-            let round_trip = started.elapsed();
-            on_connect();
-            let transfers = Arc::new(Mutex::new(Transfers::default()));
-            let socket_transfers = transfers.clone();
-            let socket = InspectReader::new(socket, move |_| {
-                socket_transfers.lock().read_at = Some(Instant::now());
-            });
-            let stream = CONNECTOR.connect(server_name.clone(), socket).await?;
-            Ok((stream, transfers, started, round_trip))
+            Ok((cluster.environment.connect_socket(socket_address).await?, started.elapsed()))
         };
-        let (stream, transfers, started, round_trip) =
+        let (socket, round_trip) =
             connect_first(cluster.resolver.resolve_address(address).await?, connect).await?;
+        on_connect();
+        let transfers = Arc::new(Mutex::new(Transfers::default()));
+        let socket_transfers = transfers.clone();
+        let socket = InspectReader::new(socket, move |_| {
+            socket_transfers.lock().read_at = Some(Instant::now());
+        });
+        let connected_at = Instant::now();
+        let stream = CONNECTOR.connect(INCARNATION_SERVER_NAME.try_into()?, socket).await?;
         let public_key = (stream.get_ref().1.peer_certificates())
             .and_then(|certificates| extract_public_key(certificates.first()?))
             .ok_or("the certificate has no Ed25519 key")?;
@@ -179,7 +176,7 @@ impl Connection {
             .handshake(stream)
             .await?;
         let (address, driver) = (address.into(), tokio::spawn(driver));
-        let handshake_duration = started.elapsed();
+        let handshake_duration = round_trip + connected_at.elapsed();
         Ok(Self {
             address,
             public_key,
