@@ -56,15 +56,20 @@ struct ConnectionPool {
 }
 
 impl ConnectionPool {
-    /// Returns a pool for at most a quarter of the process's file descriptors.
     fn new(connector: Connector) -> Self {
         let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let request_count = (descriptor_count / 4).min(MAX_REQUEST_COUNT as u64) as usize;
+        let [request_count, idle_count] = compute_pool_limits(descriptor_count, MAX_REQUEST_COUNT);
         let client = (Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()))
-            .pool_max_idle_per_host(request_count)
+            .pool_max_idle_per_host(idle_count)
             .build(connector);
         Self { client, permits: Semaphore::new(request_count) }
     }
+}
+
+/// Returns the limits on open requests and on idle connections: 3/4 and 1/4 of `descriptor_count`.
+fn compute_pool_limits(descriptor_count: u64, max_count: usize) -> [usize; 2] {
+    [3, 1]
+        .map(|quarter_count| (descriptor_count / 4 * quarter_count).min(max_count as u64) as usize)
 }
 
 impl FromStr for Endpoint {
@@ -166,5 +171,16 @@ impl fmt::Display for Endpoint {
 impl fmt::Debug for Endpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Endpoint({self})")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::compute_pool_limits;
+
+    #[test]
+    fn pool_admits_more_requests_than_it_keeps_idle_connections() {
+        assert_eq!(compute_pool_limits(1024, 1024), [768, 256]);
+        assert_eq!(compute_pool_limits(u64::MAX, 1024), [1024, 1024]);
     }
 }
