@@ -34,6 +34,8 @@ pub struct LogCoverage {
     complete_ends: BTreeMap<(PublicKey, u64), bool>,
     /// The time of the next checkpoint, by the last one before each start that found no ring.
     pub missing_rings: BTreeMap<(PublicKey, u64), u64>,
+    /// The same by the start of a directory, if the previous checkpoint is in an archived file.
+    pub starts_without_rings: BTreeMap<ChainHead, u64>,
     first_checkpoints_ms: BTreeMap<PublicKey, u64>,
     last_checkpoints_ms: BTreeMap<PublicKey, u64>,
     /// The time of the signer's next checkpoint, by each result of `list_uncontinued_ends`.
@@ -66,7 +68,9 @@ impl LogCoverage {
     /// Returns the periods of the rings of `signer` that a start lacked. Another directory's ring does
     /// not end one, because it can be an earlier copy.
     fn list_missing_rings(&self, signer: PublicKey) -> impl Iterator<Item = MissingPeriod> {
-        (self.missing_rings.range((signer, 0)..=(signer, u64::MAX))).map(
+        let archived = (self.starts_without_rings.iter())
+            .filter_map(|(start, end_ms)| Some((self.closed_ends.get(start)?, end_ms)));
+        (self.missing_rings.iter().chain(archived)).filter(move |((key, _), _)| *key == signer).map(
             |(&(_, start_ms), &end_ms)| MissingPeriod {
                 start_ms: Some(start_ms),
                 end_ms: Some(end_ms),

@@ -164,6 +164,7 @@ impl Query<'_> {
         let (mut is_full, mut last_checkpoint, mut last_file_end) = (false, None, None);
         let (mut runs, mut run) = (Vec::new(), None::<CheckpointRun>);
         let (mut has_end, mut checkpoint_without_ring) = (true, None);
+        let mut start_without_ring = None;
         let is_closed = list_log_files(directory)
             .is_ok_and(|files| files.last().is_some_and(AuditFile::is_compressed));
         self.read_signed_log(directory, |entry| match entry {
@@ -184,6 +185,8 @@ impl Query<'_> {
             LogEntry::MissingRing => {
                 has_end = false;
                 checkpoint_without_ring = last_checkpoint;
+                let start = segments.last().map(|segment| segment.start);
+                start_without_ring = start.filter(|_| last_checkpoint.is_none());
             }
             LogEntry::Restart => runs.extend(run.take()),
             LogEntry::Checkpoint((node_id, signer), time_ms, sequence) => {
@@ -199,6 +202,9 @@ impl Query<'_> {
                 (last_checkpoint, has_end) = (Some((signer, time_ms)), true);
                 if let Some(checkpoint) = checkpoint_without_ring.take() {
                     self.coverage.lock().missing_rings.insert(checkpoint, time_ms);
+                }
+                if let Some(start) = start_without_ring.take() {
+                    self.coverage.lock().starts_without_rings.insert(start, time_ms);
                 }
                 if let Some(segment) = segments.last_mut() {
                     segment.first_checkpoint.get_or_insert((signer, time_ms));

@@ -678,6 +678,32 @@ async fn earlier_copy_does_not_hide_a_start_without_the_ring() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn archive_does_not_hide_a_start_without_the_ring() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let paths = [1, 2, 3, 4, 5].map(|node_id| find_log_file(&workspace, &node_id.into()));
+    wait_until("each log has a checkpoint", || {
+        paths.iter().all(|path| fs::read_to_string(path).unwrap().contains(r#""is_final":false"#))
+    });
+    crate::audit_device::stop_nodes(&cluster, rustix::process::Signal::KILL).await;
+    // A restore from the closed files has neither their successor nor the ring.
+    for path in &paths {
+        let files = list_log_files(path.parent().unwrap()).unwrap();
+        files[0].compress().unwrap();
+        fs::remove_file(path.with_file_name(".ring")).unwrap();
+    }
+    crate::audit_device::start_nodes(&cluster).await;
+    crate::audit_device::stop_nodes(&cluster, rustix::process::Signal::TERM).await;
+    let script =
+        "for id in 1 2 3 4 5; do mkdir copy-$id; mv node-$id/data/audit/*.zst copy-$id; done";
+    crate::reseal::run_shell(&workspace, script);
+    let query = "audit query --logs .";
+    let (_, message) = workspace.run_with_code(4, query);
+    let time = message.split_once("--since ").expect(&message).1.split(' ').next().unwrap();
+    workspace.run_command(&format!("{query} --since {time}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn row_without_a_checkpoint_names_the_logs_that_have_it() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;
