@@ -6,6 +6,8 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Mode, OFlags};
+
 use super::ring::BLOCK_BYTES;
 use crate::StoreError;
 use crate::error::IoContext;
@@ -185,7 +187,9 @@ impl AuditFile {
         let read_blocks = || {
             let (mut content, mut is_damaged) = (vec![0; length as usize], false);
             for (offset, block) in (0..).step_by(BLOCK_BYTES).zip(content.chunks_mut(BLOCK_BYTES)) {
-                if original.read_exact_at(block, offset).is_err() {
+                let result = (original.read_exact_at(block, offset))
+                    .or_else(|_| read_uncached_block(&self.plain_path, block, offset));
+                if result.is_err() {
                     // Without the terminator, the last block would count as a torn line.
                     block.fill(0);
                     block[block.len() - 1] = b'\n';
@@ -212,6 +216,21 @@ impl AuditFile {
         remove_file_if_present(&self.plain_path)?;
         remove_file_if_present(&self.get_compressed_path())
     }
+}
+
+/// Fills `block`, of at most [`BLOCK_BYTES`], from the device. In the page cache, one bad sector fails
+/// a whole folio, which can have hundreds of blocks.
+fn read_uncached_block(path: &Path, block: &mut [u8], offset: u64) -> io::Result<()> {
+    #[repr(align(4096))]
+    struct AlignedBlock([u8; BLOCK_BYTES]);
+    let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+    let mut buffer = AlignedBlock([0; BLOCK_BYTES]);
+    if file.read_at(&mut buffer.0, offset)? < block.len() {
+        return Err(ErrorKind::UnexpectedEof.into());
+    }
+    block.copy_from_slice(&buffer.0[..block.len()]);
+    Ok(())
 }
 
 fn move_to_subdirectory(path: &Path) -> Result<(), StoreError> {

@@ -24,7 +24,8 @@ const SCHEME_NAMES: [&str; 3] = ["ed25519", "bip340", "ecdsa-secp256k1"];
 /// `fsync-N.jsonl` gets the synced length of each `audit-N.jsonl`. A write of the ring is also a sync.
 /// Each read of the second block of `bad-block.audit-ring` fails. While `copy-fails` exists, so does each
 /// write of a spill file or of a ring in a data directory. Each read of a file with the sticky bit fails
-/// if it includes the second block. If the file is also executable, only the first such read fails.
+/// if it includes the second block, or without `O_DIRECT` the third, as in one folio of the page cache.
+/// If the file is also executable, only the first such read fails.
 const VOLUME_LIBRARY_SOURCE: &str = r#"
 #include <errno.h>
 #include <fcntl.h>
@@ -71,7 +72,8 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) {
 }
 static int has_bad_block(int file, size_t length, off_t offset) {
     struct stat status;
-    if (fstat(file, &status) || !(status.st_mode & S_ISVTX) || offset >= 8192 || offset + length <= 4096) return 0;
+    if (fstat(file, &status) || !(status.st_mode & S_ISVTX) || offset + length <= 4096) return 0;
+    if (offset >= (fcntl(file, F_GETFL) & __O_DIRECT ? 8192 : 12288)) return 0;
     return !(status.st_mode & S_IXUSR) || !fchmod(file, 0600);
 }
 ssize_t read(int file, void *bytes, size_t length) {
