@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import resource
 import signal
 import subprocess
 import threading
@@ -13,7 +14,7 @@ import requests
 from chains import ETHER
 from faulty_node import INTERNAL_ERROR, TOKEN, FaultyNode, lose_request, lose_response
 from gateway_service import HIGH_FEES, LOOKUP, SEND, KnownIssueError
-from local_cluster import TIMEOUT_S
+from local_cluster import BINARY, TIMEOUT_S
 from processes import wait_until
 
 STEPS = ["eth_chainId", "eth_estimateGas", "eth_getBlockByNumber", "eth_getTransactionCount", SEND]
@@ -492,6 +493,42 @@ def test_restart_without_the_history_reuses_no_nonce(service):
     service.chain.provider.make_request("evm_mine", [])
     if not service.chain.provider.make_request(LOOKUP, [first_hash])["result"]:
         raise KnownIssueError("the second payment has replaced the acknowledged first one")
+
+
+def test_gateway_does_not_start_without_its_earlier_payments(service):
+    """A limit of 0 bytes on the size of files acts like a full volume."""
+    service.withdraw_with_retries(service.build_withdrawal())
+    service.gateway.process.terminate()
+    service.gateway.process.wait(TIMEOUT_S)
+    result = subprocess.run(
+        [BINARY, "gateway", "--listen=127.0.0.1:0", *map(str, service.gateway.options)],
+        env=service.gateway.environment,
+        restore_signals=False,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (0, -1)),
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_S,
+        check=False,
+    )
+    assert (result.returncode, "gateway-history.sqlite" in result.stderr) == (2, True), result
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_failed_write_of_a_report_refuses_no_equal_withdrawal(service):
+    """A lock on the history file outlasts the gateway's wait of 5 s."""
+    withdrawal = service.build_withdrawal()
+    with service.open_history() as connection:
+        service.node.faults[SEND] = lambda forward_call: (
+            connection.execute("BEGIN IMMEDIATE") and forward_call()
+        )
+        first_hash = service.send_transaction(withdrawal)["result"]
+        time.sleep(8)
+    service.withdraw_with_retries(service.build_withdrawal())
+    service.restart_regularly()
+    answer = service.send_transaction(withdrawal)
+    if "error" in answer:
+        assert answer["error"]["data"]["equal_transaction_id"] == first_hash
+        raise KnownIssueError("the second withdrawal got nonce_used with the hash of the first")
 
 
 def test_permanent_internal_error_blocks_no_other_payment(service):

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use keymend_gateway::{AccessKey, EthereumRpc, Gateway, HistoryFile, TokenApi};
 use keymend_http::bind_listener;
 use keymend_protocol::Namespace;
 use keymend_wallet::{Endpoint, Wallet};
-use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+use rustix::process::{DumpableBehavior, geteuid, set_dumpable_behavior};
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -165,9 +166,14 @@ impl Arguments {
         }
         let default_path = context.cluster.with_file_name(DEFAULT_HISTORY_FILE);
         let path = self.history_file.as_ref().unwrap_or(&default_path);
+        // Such a file can have this gateway's payments, and a start without them can pay twice.
+        let has_own_content = fs::metadata(path).is_ok_and(|metadata| {
+            metadata.is_file() && metadata.len() > 0 && metadata.uid() == geteuid().as_raw()
+        });
+        let is_optional = self.history_file.is_none() && !has_own_content;
         match HistoryFile::open_file(path) {
             // A gateway may run on a read-only or full volume, or beside the file of another user.
-            Err(error) if self.history_file.is_none() && !HistoryFile::is_lock_error(&error) => {
+            Err(error) if is_optional && !HistoryFile::is_lock_error(&error) => {
                 print_diagnostic(format_args!(
                     "warning: cannot open {path:?}: {error}; without a --history-file, a restart \
                      can reuse the nonce of a payment that the Ethereum node does not count yet"
