@@ -52,6 +52,8 @@ pub(crate) enum Event {
     RequestSettled(Box<crate::catalog::SettledRequest>),
     /// K3: the catalog's rows in the range of a page, unless it cannot supply them all.
     RowsListed { listing_id: u64, rows: Option<Vec<crate::catalog::Row>> },
+    /// I4: this node has refused a dealing of a named key that only a retired layout shows.
+    DealingUnattested(KeyId),
     /// I4: the catalog's row of `key_id`, if it has one and can read it.
     RowLookedUp { key_id: KeyId, row: Option<crate::catalog::Row> },
     /// K3: the catalog's round has begun or finished.

@@ -609,6 +609,7 @@ impl Node {
             Event::RowsListed { listing_id, rows } => {
                 self.listings.merge_rows(context, listing_id, rows)
             }
+            Event::DealingUnattested(key_id) => reconciler.start_dealing_lookup(context, key_id),
             Event::RowLookedUp { key_id, row } => {
                 reconciler.finish_row_lookup(context, key_id, row)
             }

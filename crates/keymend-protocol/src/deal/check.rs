@@ -286,6 +286,7 @@ impl Lifecycle {
             Purpose::Reshare(resharing) => {
                 check_parent_active(context, reconciler, resharing)?;
                 if reconciler.is_record_unattested(context, &resharing.parent.record) {
+                    context.emit_event(crate::event::Event::DealingUnattested(key_id));
                     let problem = format!("only a retired layout has the named key_id {key_id}");
                     return Err(create_version_conflict(problem));
                 }

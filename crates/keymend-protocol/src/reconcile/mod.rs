@@ -117,6 +117,8 @@ pub(crate) struct Reconciler {
     tasks: BTreeMap<KeyId, Box<task::Task>>,
     /// No key is both here and in `tasks`. Outside this module, a suspended key has a task.
     suspensions: suspension::Suspensions,
+    /// I4: the lookups for the keys whose dealings this node has refused as unattested.
+    dealing_lookups: BTreeMap<KeyId, retired::RowLookup>,
     /// The number of tasks and suspended keys by state, and by whether the key can delay a recovery.
     task_counts: BTreeMap<(KeyState, bool), usize>,
     /// R9: the tasks that a returning holder can resume. A scan of all lost keys stalls the event loop.

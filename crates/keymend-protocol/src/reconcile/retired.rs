@@ -12,6 +12,9 @@ use crate::cluster::KeyStatus;
 use crate::key::{HeldVersion, KeyEntry, KeyRecord};
 use crate::{Context, KeyId, NodeId};
 
+/// S6: bounds [`Reconciler::dealing_lookups`]. A later dealing repeats a lookup that was dropped.
+const MAX_DEALING_LOOKUPS: usize = 4096;
+
 /// I4: returns whether `record` has a name and holders that no active layout has, and neither an
 /// entry of this node nor the operators confirm its key. Retired nodes can certify such a record.
 fn lacks_local_attestation(context: &Context, record: &KeyRecord) -> bool {
@@ -76,6 +79,7 @@ impl Reconciler {
     /// I4: returns whether only the certificate of `record` shows that its key is this cluster's.
     pub(crate) fn is_record_unattested(&self, context: &Context, record: &KeyRecord) -> bool {
         lacks_local_attestation(context, record)
+            && self.dealing_lookups.get(&record.key_id) != Some(&RowLookup::Found)
             && self.tasks.get(&record.key_id).is_none_or(|task| {
                 !task.has_row() && (task.records.is_empty() || task.is_unattested(context))
             })
@@ -92,10 +96,25 @@ impl Reconciler {
         }
     }
 
-    /// Records the result of [`Self::start_row_lookup`], which the task's next round uses.
+    /// I4: like [`Self::start_row_lookup`], for the recipient of a dealing, which need not have a task.
+    pub(crate) fn start_dealing_lookup(&mut self, context: &mut Context, key_id: KeyId) {
+        let lookups = &mut self.dealing_lookups;
+        if lookups.len() == MAX_DEALING_LOOKUPS {
+            lookups.retain(|_, lookup| *lookup == RowLookup::Running);
+        }
+        if lookups.len() < MAX_DEALING_LOOKUPS && !lookups.contains_key(&key_id) {
+            lookups.insert(key_id, RowLookup::Running);
+            look_up_row(context, key_id);
+        }
+    }
+
+    /// Records the result of a lookup, which the next round or dealing uses.
     pub(crate) fn finish_row_lookup(&mut self, context: &Context, key_id: KeyId, row: Option<Row>) {
         // T6: the row of an omitted layout attests nothing.
         let is_found = row.is_some_and(|row| context.cluster.get_layout(row.rank.0).is_some());
+        if self.dealing_lookups.remove(&key_id).is_some() && is_found {
+            self.dealing_lookups.insert(key_id, RowLookup::Found);
+        }
         if let Some(task) = self.tasks.get_mut(&key_id) {
             task.row_lookup = if is_found { RowLookup::Found } else { RowLookup::NotFound };
         }

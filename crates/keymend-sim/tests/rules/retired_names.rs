@@ -8,6 +8,7 @@ use keymend_protocol::key::{
     Certificate, CertifiedRecord, Endorsement, KeyAttributes, KeyEntry, KeyName, KeyRecord,
 };
 use keymend_protocol::message::Message;
+use keymend_protocol::reconcile::ReconcileMessage;
 use keymend_protocol::repair::{Contribution, RangeBody, RepairMessage, RepairTarget};
 use keymend_protocol::{KeyId, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Verdict};
@@ -190,6 +191,15 @@ fn restored_key_with_a_row_moves_again() {
 /// The row of a retired layout opens a task only on the holders in the oldest active one.
 #[test]
 fn restored_key_with_a_row_moves_to_a_holder_that_only_the_newest_layout_has() {
+    restore_key_beside_a_later_layout(true);
+}
+
+#[test]
+fn restored_key_with_a_row_moves_to_a_holder_without_a_round() {
+    restore_key_beside_a_later_layout(false);
+}
+
+fn restore_key_beside_a_later_layout(can_query: bool) {
     let mut cluster = Cluster::with_node_count(9);
     let key = create_named_key(&mut cluster);
     let (key_id, former_holders) = (key.record.key_id, key.record.holders);
@@ -201,10 +211,23 @@ fn restored_key_with_a_row_moves_to_a_holder_that_only_the_newest_layout_has() {
     cluster.run_for(5 * SECOND);
     let oldest_holders = cluster.get_holders(key_id);
     cluster.change_layout(&[], &former_holders[1..2]);
-    assert!(cluster.get_holders(key_id).iter().any(|holder| !oldest_holders.contains(holder)));
+    let mut holders = cluster.get_holders(key_id).into_iter();
+    let new_holder = holders.find(|holder| !oldest_holders.contains(holder)).unwrap();
+    // That holder then answers queries, and learns of the key only from the dealing.
+    drop_messages(&mut cluster, move |_, recipient, message| {
+        let is_query = matches!(message, Message::Reconcile(ReconcileMessage::Query { .. }));
+        !can_query
+            && recipient == new_holder
+            && matches!(message, Message::Reconcile(_))
+            && !is_query
+    });
     backups.retain(|(node_id, _)| *node_id != former_holders[0]);
     backups.iter_mut().for_each(|(_, backup)| backup.changes = cluster.list_changes());
     restore_disks(&mut cluster, &backups);
+    cluster.wait_until("the new holder has a share", |cluster| {
+        !list_shares(cluster, new_holder, key_id).is_empty()
+    });
+    cluster.clear_frame_hook();
     cluster.wait_until("the key has converged", |cluster| has_converged(cluster, key_id));
     let key = execute_operation(&mut cluster, former_holders[2], build_read()).unwrap();
     assert_eq!(key.record.key_id, key_id);
