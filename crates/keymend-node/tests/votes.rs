@@ -6,35 +6,8 @@ mod support;
 
 use keymend_api::{ClusterFile, ClusterPage};
 use keymend_protocol::cluster::{CommitStep, Committer, SignedChange};
-use serde::Serialize;
-use support::{NODE_IDS, TestCluster, exchange_bytes};
-
-/// Returns the status code and the body of the response.
-async fn send_request(
-    cluster: &TestCluster,
-    node_id: u32,
-    line: &str,
-    body: &str,
-) -> (u16, String) {
-    let length = body.len();
-    let request = format!(
-        "{line} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}"
-    );
-    let stream = cluster.connect_tls(node_id, &["http/1.1"]).await;
-    let response = exchange_bytes(stream, request.as_bytes()).await;
-    let (head, body) = response.split_once("\r\n\r\n").unwrap();
-    (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
-}
-
-async fn post_json(
-    cluster: &TestCluster,
-    node_id: u32,
-    path: &str,
-    body: &impl Serialize,
-) -> (u16, String) {
-    send_request(cluster, node_id, &format!("POST {path}"), &serde_json::to_string(body).unwrap())
-        .await
-}
+use support::api::{post_json, send_request};
+use support::{NODE_IDS, TestCluster};
 
 async fn post_changes(cluster: &TestCluster, node_id: u32, changes: Vec<SignedChange>) -> u16 {
     let file = ClusterFile { cluster_id: cluster.state.get_cluster_id(), changes, log: Vec::new() };

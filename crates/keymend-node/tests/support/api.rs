@@ -14,13 +14,14 @@ use keymend_protocol::{KeyId, RequestId};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
+use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-use super::TestCluster;
+use super::{TestCluster, exchange_bytes};
 
 /// The header and the body of a `POST /v1/sign`.
 pub struct SignedBatch {
@@ -147,4 +148,31 @@ impl OpenStream {
         let Some(results) = body["results"].as_array() else { return vec![body.to_string()] };
         results.iter().map(|item| item["error"]["code"].as_str().unwrap_or("ok").into()).collect()
     }
+}
+
+/// Returns the status code and the body of the response.
+pub async fn send_request(
+    cluster: &TestCluster,
+    node_id: u32,
+    line: &str,
+    body: &str,
+) -> (u16, String) {
+    let length = body.len();
+    let request = format!(
+        "{line} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}"
+    );
+    let stream = cluster.connect_tls(node_id, &["http/1.1"]).await;
+    let response = exchange_bytes(stream, request.as_bytes()).await;
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
+}
+
+pub async fn post_json(
+    cluster: &TestCluster,
+    node_id: u32,
+    path: &str,
+    body: &impl Serialize,
+) -> (u16, String) {
+    send_request(cluster, node_id, &format!("POST {path}"), &serde_json::to_string(body).unwrap())
+        .await
 }
