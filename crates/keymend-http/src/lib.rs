@@ -6,6 +6,7 @@ mod body;
 mod client;
 mod monitoring;
 mod server;
+mod shared_writer;
 #[cfg(test)]
 mod tests;
 

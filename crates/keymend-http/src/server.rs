@@ -15,11 +15,13 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use serde::Serialize;
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use crate::StopToken;
+use crate::shared_writer::SharedWriter;
 
 /// Callers open one connection per concurrent request, so a stall causes a burst of connections.
 const BACKLOG: u32 = 4096;
@@ -124,6 +126,12 @@ async fn serve_connection<F: Future<Output = Response>>(
     });
     // A connection's error concerns only its caller, which sees it too.
     let _ = stream.set_nodelay(true);
+    // Dropping `writer` shuts the socket down for writes.
+    let (reader, writer) = stream.into_split();
+    // hyper sees no disconnect while it has bytes of a further request. The socket is not registered
+    // for priority data, so only the caller's FIN or RST ends this wait.
+    let mut disconnect = pin!(writer.ready(Interest::PRIORITY));
+    let stream = tokio::io::join(reader, SharedWriter(writer.as_ref()));
     let mut connection = pin!(
         http1::Builder::new()
             .timer(TokioTimer::new())
@@ -134,10 +142,13 @@ async fn serve_connection<F: Future<Output = Response>>(
     tokio::select! {
         biased;
         _ = &mut connection => return,
+        _ = &mut disconnect => return,
         () = closure => connection.as_mut().graceful_shutdown(),
     }
     tokio::select! {
+        biased;
         _ = connection => {}
+        _ = disconnect => {}
         () = async { drop(answer_lock.acquire().await); sleep(WRITE_TIMEOUT).await } => {}
     }
 }

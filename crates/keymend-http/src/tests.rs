@@ -112,3 +112,22 @@ async fn bodies_are_charged_as_they_arrive_and_never_wait() {
     assert_eq!(read_bytes(100_000).await, Ok(()));
     assert!(matches!(read_bytes(100_001).await, Err(BodyError::Invalid(_))));
 }
+
+/// The gateway relies on this to notice a call without an answer.
+#[tokio::test]
+async fn disconnect_cancels_a_request_whatever_bytes_follow_it() {
+    let request = "GET / HTTP/1.1\r\n\r\n";
+    for suffix in ["", "\r\n", request] {
+        let tokens = Arc::new([StopToken::new(), StopToken::new()]);
+        let address = start_server(tokens.clone(), |tokens, _| async move {
+            tokens[0].cancel();
+            let _guard = tokens[1].clone().drop_guard();
+            std::future::pending().await
+        });
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(format!("{request}{suffix}").as_bytes()).await.unwrap();
+        tokens[0].cancelled().await;
+        drop(stream);
+        assert!(timeout(TIMEOUT, tokens[1].cancelled()).await.is_ok(), "suffix is {suffix:?}");
+    }
+}
