@@ -97,8 +97,10 @@ class Service:
     def wait_for_reports(self):
         """Wait until the history file marks each hash as reported, which follows the response."""
         query = "SELECT hash FROM transactions WHERE NOT is_reported"
+        start = time.monotonic()
         with self.open_history() as connection:
             wait_until(lambda: not connection.execute(query).fetchall())
+        assert time.monotonic() - start < 10, "a report took over 10 s"
 
     def kill_during_send(self, fields):
         """Restart the gateway with its history. Return the signed bytes, which the node lacks."""

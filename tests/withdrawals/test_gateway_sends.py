@@ -628,9 +628,15 @@ def test_equal_withdrawal_beside_a_pending_one_is_a_new_payment(service):
     assert service.chain.eth.get_balance(withdrawal["to"]) == 3 * ETHER
 
 
-def test_regular_stop_directly_after_a_response_refuses_no_equal_withdrawal(service):
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_regular_stop_directly_after_a_response_refuses_no_equal_withdrawal(service, is_killed):
     withdrawal = service.build_withdrawal()
-    service.chain.eth.send_raw_transaction(service.kill_during_send(withdrawal))
+    if is_killed:
+        signed = service.kill_during_send(withdrawal)
+    else:
+        service.node.faults[SEND] = lose_request
+        signed = service.expect_error(withdrawal, -32002, "outcome_unknown")["signed"]
+    service.chain.eth.send_raw_transaction(signed)
     service.expect_error(withdrawal, -32000, "nonce_used")
     for _ in range(2):
         service.restart_regularly()

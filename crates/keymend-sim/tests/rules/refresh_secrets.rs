@@ -132,6 +132,7 @@ fn sessions_with_other_nodes_end_within_a_minute_of_a_refresh_while_new_connecti
     cluster.create_key(Scheme::Ed25519);
     let mut steps = take_steps();
     steps.retain(|_, steps| steps.contains(&Step::NewSession));
+    assert!(steps.len() >= 42, "only {} of 60 link ends have a new session", steps.len());
     assert_eq!(
         steps.len(),
         9 * 8 - 4 * 3,
