@@ -31,7 +31,7 @@ from processes import NAMESPACE
 from solders.system_program import transfer
 from solders.transaction import VersionedTransaction
 
-from keymend import ApprovalPendingError, AsyncClient
+from keymend import ApprovalPendingError, AsyncClient, Client
 
 RECIPIENT = chains.ETHEREUM_RECIPIENT
 ETHEREUM = {"chain": chains.ETHEREUM_CHAIN, "recipients": [RECIPIENT]}
@@ -565,3 +565,29 @@ def test_burst_leaves_file_descriptors_to_its_program(custodian):
         finally:
             resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     assert descriptor_count < descriptor_limit / 2
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_stopped_cosigner_hides_no_pending_approval(custodian, is_reversed):
+    rule = format_rule(
+        "login", action="sign_message", message_prefix="Log in", approval={"threshold": 1}
+    )
+    paths = [custodian.cluster.directory / name for name in ("cluster.json", "client.key")]
+    with custodian.start_cosigner(rule) as stopped, custodian.start_cosigner(rule) as running:
+        stopped.kill_process()
+        urls = [running.url, stopped.url] if is_reversed else [stopped.url, running.url]
+        with (
+            Client.from_files(*paths, 5, cosigner_urls=urls) as client,
+            pytest.raises(ApprovalPendingError),
+        ):
+            client.sign_personal_message(custodian.ecdsa_key.key_id, b"Log in")
+
+
+def test_checkpoint_syncs_the_second_link_of_the_log(custodian):
+    """Each start has a checkpoint. After a power loss in it, the next start can need that link."""
+    with custodian.start_cosigner(can_lose_power=True) as cosigner:
+        cosigner.kill_process()
+        cosigner.start_process()
+        directory = cosigner.directory
+        (listing,) = directory.with_suffix(".synced").glob(f"{directory.stat().st_ino}-*[0-9]")
+        assert "-wal-checkpoint-" in listing.read_text()

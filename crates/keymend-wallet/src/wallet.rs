@@ -171,7 +171,8 @@ impl Wallet {
         Ok(plan.insert_signatures(&results.into_iter().collect::<Result<Vec<_>, _>>()?))
     }
 
-    /// Returns the answer of each co-signer, unverified. A final refusal takes precedence over others.
+    /// Returns the answer of each co-signer, unverified. A final refusal takes precedence over a
+    /// pending approval, and that over an outage.
     pub async fn request_cosignatures(&self, request: &CosignRequest) -> Result<Vec<Cosignature>> {
         let body = Bytes::from(serde_json::to_vec(request).expect("it has only string keys"));
         let credential = Credential::new(&body, |hash| self.client.sign_cosigner_request(hash))?;
@@ -185,7 +186,10 @@ impl Wallet {
         });
         // Every co-signer must see the request, so that all approval queues fill at once.
         let mut results = join_all(requests.collect::<Vec<_>>()).await;
-        results.sort_by_key(|result| result.as_ref().is_err_and(Error::is_retryable));
+        results.sort_by_key(|result| {
+            let is_retryable = result.as_ref().is_err_and(Error::is_retryable);
+            (is_retryable, !matches!(result, Err(Error::ApprovalPending { .. })))
+        });
         Ok(results.into_iter().collect::<Result<Vec<_>>>()?.concat())
     }
 }

@@ -202,7 +202,9 @@ pub(super) fn prepare_checkpoint(connection: &Connection) -> Result<()> {
         // A file system without hard links must still work. A link from a checkpoint that was rolled
         // back can belong to a log that has since been deleted.
         drop(fs::remove_file(&link_path));
-        drop(fs::hard_link(format!("{path}-wal"), link_path));
+        let directory = Path::new(path).with_file_name("");
+        let result = fs::hard_link(format!("{path}-wal"), link_path);
+        drop(result.and_then(|()| File::open(directory)?.sync_all()));
     }
     Ok(())
 }

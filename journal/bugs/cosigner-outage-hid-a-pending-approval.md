@@ -1,0 +1,11 @@
+# One co-signer's outage hid another's pending approval
+
+**Found by** a model review, and reproduced with two co-signers. If the first was stopped, the client got `unavailable` without the second's `approval_id`. In the other order it got `approval_pending`.
+
+**Cause.** Both errors are retryable, and the first in the list won.
+
+**Fix.** A pending approval takes precedence over an outage, so people can vote during it.
+
+**Cost.** The outage shows only after the approval. Until then each such call takes the whole timeout, and the gateway counts it as progress for the account's queue, as it did in the other order.
+
+**Test.** `test_stopped_cosigner_hides_no_pending_approval` failed without the fix.
