@@ -509,3 +509,22 @@ def test_gateway_pays_without_the_default_history_file(service, monkeypatch, fau
         monkeypatch.setattr(subprocess, "Popen", functools.partial(subprocess.Popen, **options))
     service.restart_gateway(keeps_history=True)
     assert_next_payment_is_alone(service)
+
+
+@pytest.mark.parametrize(("row_count", "nonce"), [(3, 10_001), (3, 15_000), (10_005, 10_005)])
+def test_only_later_rows_displace_a_row_of_the_history(service, row_count, nonce):
+    """A nonce that is too high deletes nothing, and the next nonce keeps 10,000 rows below it."""
+    service.send_transaction(service.build_withdrawal())
+    service.wait_for_reports()
+    with service.open_history() as connection:
+        connection.execute("BEGIN")
+        connection.executemany(
+            "INSERT INTO transactions SELECT account, ?, hash, is_reported, effect_hash, payment,"
+            " genesis_hash FROM transactions WHERE rowid = 1",
+            [(index.to_bytes(8, "big"),) for index in range(1, row_count)],
+        )
+        connection.execute("COMMIT")
+        withdrawal = service.build_withdrawal(nonce=hex(nonce), gas=hex(21_000))
+        assert "result" in service.send_transaction(withdrawal)
+        stored_count = connection.execute("SELECT count(*) FROM transactions").fetchone()[0]
+    assert stored_count == min(row_count, 10_000) + 1

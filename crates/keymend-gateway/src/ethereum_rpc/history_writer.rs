@@ -13,6 +13,9 @@ use tokio::sync::oneshot;
 use super::history::{Entry, MAX_NONCE_COUNT, Payment};
 use super::history_file::EntryReference;
 
+/// A write deletes old rows only if its account has more rows than this in the last [`MAX_NONCE_COUNT`] nonces.
+const MIN_RETAINED_ROW_COUNT: i64 = 500;
+
 #[derive(Debug)]
 pub(super) struct HistoryWriter {
     connection: Arc<Mutex<Connection>>,
@@ -99,11 +102,19 @@ fn write_entries(connection: &Connection, reference: &EntryReference) -> Result<
             keeps_genesis_hash
         ])?;
     }
-    // The lower bound keeps the rows if a caller gives a far too high nonce.
+    // A caller can give a nonce that is too high, so only later rows show that a row is old.
     let [start, end] = [2, 1].map(|factor| nonce.saturating_sub(factor * MAX_NONCE_COUNT as u64));
     (connection.prepare_cached(
-        "DELETE FROM transactions WHERE account = ? AND nonce >= ? AND nonce < ?",
+        "DELETE FROM transactions WHERE account = ?1 AND nonce >= ?2 AND nonce < ?3 AND (
+             SELECT TRUE FROM transactions WHERE account = ?1 AND nonce BETWEEN ?3 AND ?4
+             LIMIT 1 OFFSET ?5)",
     )?)
-    .execute(params![account, start.to_be_bytes(), end.to_be_bytes()])?;
+    .execute(params![
+        account,
+        start.to_be_bytes(),
+        end.to_be_bytes(),
+        nonce.to_be_bytes(),
+        MIN_RETAINED_ROW_COUNT
+    ])?;
     Ok(())
 }
