@@ -23,7 +23,8 @@ use crate::shares::create_share_file;
 use crate::watched_file::{FileStamp, stamp_file};
 use crate::{SealingKey, StoreError};
 
-pub(crate) const IDENTITY_FILE_NAME: &str = "identity";
+/// The file with the sealed incarnation seed.
+pub const IDENTITY_FILE_NAME: &str = "identity";
 /// What a new file system or an interrupted initialization leaves in an empty directory.
 const IGNORED_ENTRY_NAMES: [&str; 2] = ["lost+found", "identity.tmp"];
 

@@ -34,7 +34,7 @@ mod watched_file;
 
 pub use appendable_file::AppendableFile;
 pub use cluster_state::{ClusterStatePart, StoredClusterState};
-pub use directory::DataDirectory;
+pub use directory::{DataDirectory, IDENTITY_FILE_NAME};
 pub use error::StoreError;
 pub use header::{BASE_DIRECTORY_FORMAT, DIRECTORY_FORMAT_VERSION, FORMAT_VERSION};
 pub use reseal::reseal_directory;

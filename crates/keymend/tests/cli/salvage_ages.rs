@@ -236,11 +236,26 @@ async fn salvage_changes_no_file_of_another_user() {
     cluster.kill_node(NodeId(1)).await.unwrap();
     let path = workspace.get_path("node-1/data/shares");
     fs::copy(&path, workspace.get_path("backup")).unwrap();
-    // Only root can give a file away. For other users, a link leads to a file of root.
-    if std::os::unix::fs::chown(&path, Some(61234), None).is_err() {
-        fs::remove_file(&path).unwrap();
-        std::os::unix::fs::symlink("/", &path).unwrap();
-    }
+    assign_to_another_user(&path);
     let salvage = "node salvage backup --config node-1/node.toml";
     workspace.expect_error(2, salvage, "run this command with `sudo -u");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_creates_no_share_file_for_another_user() {
+    let workspace = Workspace::new();
+    let (cluster, _) = start_populated_cluster(&workspace).await;
+    cluster.kill_node(NodeId(1)).await.unwrap();
+    fs::rename(workspace.get_path("node-1/data/shares"), workspace.get_path("backup")).unwrap();
+    assign_to_another_user(&workspace.get_path("node-1/data/identity"));
+    let salvage = "node salvage backup --config node-1/node.toml";
+    workspace.expect_error(2, salvage, "run this command with `sudo -u");
+}
+
+/// Only root can give a file away. For other users, a link leads to a file of root.
+fn assign_to_another_user(path: &std::path::Path) {
+    if std::os::unix::fs::chown(path, Some(61234), None).is_err() {
+        fs::remove_file(path).unwrap();
+        std::os::unix::fs::symlink("/", path).unwrap();
+    }
 }

@@ -8,7 +8,7 @@ use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use keymend_api::describe_program;
 use keymend_node::{Config, NodeError, SealingKeySource, reseal_node};
-use keymend_store::{SHARE_FILE_NAME, StoreError};
+use keymend_store::{IDENTITY_FILE_NAME, SHARE_FILE_NAME, StoreError};
 use rustix::process::geteuid;
 use serde_json::json;
 
@@ -45,9 +45,17 @@ impl Arguments {
 
 /// The rewritten files belong to this process's user, and no other can read them.
 pub(super) fn check_file_owner(config: &Config) -> Result<()> {
-    let (path, user_id) = (config.data_directory.join(SHARE_FILE_NAME), geteuid().as_raw());
-    // The command itself reports a file that it cannot open.
-    let owner_id = fs::metadata(&path).map_or(user_id, |metadata| metadata.uid());
+    let user_id = geteuid().as_raw();
+    // A salvage creates a missing share file. The command itself reports a file that it cannot open.
+    let find_owner = |name: &str| {
+        let path = config.data_directory.join(name);
+        Some((fs::metadata(&path).ok()?.uid(), path))
+    };
+    let Some((owner_id, path)) =
+        [SHARE_FILE_NAME, IDENTITY_FILE_NAME].into_iter().find_map(find_owner)
+    else {
+        return Ok(());
+    };
     ensure!(
         owner_id == user_id,
         "{path:?} belongs to user {owner_id}, who could not read the files that user {user_id} writes; \
