@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use ed25519::pkcs8::{DecodePrivateKey, KeypairBytes};
 use keymend_crypto::identity::SigningKey;
-use keymend_types::cluster::{ChangeError, ClusterState, SignedChange};
+use keymend_types::cluster::{Change, ChangeError, ClusterState, KeyStatus, Record, SignedChange};
 use keymend_types::encoding::parse_hex_array;
 use keymend_types::{ChangeDigest, ClusterId};
 use serde::de::DeserializeOwned;
@@ -129,7 +129,8 @@ impl ClusterFile {
     }
 
     /// Like [`Self::merge_into`], for a file that has had all of `saved_state`. What it has lost
-    /// since, such as a discarded destruction, returns only if a newer change needs it (T10).
+    /// since, such as a discarded destruction, returns only if a newer change needs it, or if
+    /// the file has lost a restriction or a rotation, and no destruction (T10).
     pub fn merge_additions_into(
         path: impl AsRef<Path>,
         state: &ClusterState,
@@ -160,7 +161,7 @@ impl ClusterFile {
                 let (mut additions, mut extended) = (state.list_portable_changes(), stored.clone());
                 additions.retain(|change| !is_saved(&change.compute_digest()));
                 let mut outcome = extended.merge_changes(&additions);
-                if outcome.refused.is_empty() {
+                if outcome.refused.is_empty() && !has_lost_restriction(&extended, state) {
                     stored = extended;
                 } else {
                     // An older copy has replaced the file.
@@ -197,6 +198,19 @@ impl ClusterFile {
         let missing = state.get_changes().keys().filter(|digest| !changes.contains(digest));
         is_contained.then(|| missing.chain(state_log.difference(&log)).copied().collect())
     }
+}
+
+/// T6: returns whether `stored` lacks a restriction or a rotation of `state`, and no destruction.
+/// A discard keeps those that can be delivered, so an older copy has then replaced the file.
+fn has_lost_restriction(stored: &ClusterState, state: &ClusterState) -> bool {
+    let missing =
+        state.get_changes().iter().filter(|(digest, _)| !stored.get_changes().contains_key(digest));
+    let changes = Vec::from_iter(missing.flat_map(|(_, signed)| signed.parse_body()));
+    let is_destruction = |record: &Record| matches!(record, Record::KeyStatus(key) if key.status == KeyStatus::Destroyed);
+    changes
+        .iter()
+        .any(|change| change.is_restriction() || matches!(change, Change::Rotation { .. }))
+        && !changes.iter().flat_map(Change::get_records).any(is_destruction)
 }
 
 /// Locks the file to which `path` leads, and calls `edit` with it and with its own path.

@@ -676,6 +676,60 @@ async fn running_client_completes_an_older_copy_of_its_file() {
     assert_eq!(state.get_digest(), workspace.load_state().get_digest());
 }
 
+/// The restore returns the nodes and the client's file to the same state, so the next entry fits that file.
+#[tokio::test(flavor = "multi_thread")]
+async fn running_client_returns_a_lost_revocation_to_its_restored_file() {
+    let workspace = Workspace::new();
+    let (cluster, key_id) = start_copied_cluster(&workspace).await;
+    workspace.run_command(&format!("client revoke vendor {APPROVAL}"));
+    restore_disks(&workspace, &cluster).await;
+    let path = workspace.get_path("lost.json");
+    let client = Client::from_files(&path, workspace.get_path("client.key")).unwrap();
+    workspace.write_file("lost.json", workspace.read_file("outdated.json"));
+    workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
+    client.update_cluster_file().await;
+    let state = keymend_api::ClusterFile::load_state(&path).unwrap();
+    assert_eq!(state.get_key_status(&key_id.parse().unwrap()), KeyStatus::Disabled);
+    assert!(state.get_clients().values().any(|client| client.grants.is_empty()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(
+    expected = "known issue: a client saves a discarded destruction beside a repeated one"
+)]
+async fn discarded_destruction_stays_out_of_the_file_beside_a_repeated_one() {
+    let workspace = Workspace::new();
+    let cluster = workspace.start_cluster(5).await;
+    let [first_id, second_id] =
+        [(); 2].map(|()| workspace.run_command("key create --scheme ed25519"));
+    workspace.run_command(&format!(
+        "key schedule-destruction {first_id} {second_id} --waiting-period 1ms {APPROVAL}"
+    ));
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    copy_disks(&workspace, &cluster, "node", "backup").await;
+    workspace.run_command(&format!("key destroy {first_id} {APPROVAL}"));
+    workspace.write_file("other.json", workspace.read_file("cluster.json"));
+    workspace.run_command(&format!("key destroy {second_id} {APPROVAL}"));
+    restore_disks(&workspace, &cluster).await;
+    let path = workspace.get_path("lost.json");
+    let client = Client::from_files(&path, workspace.get_path("client.key")).unwrap();
+    workspace.expect_error(
+        0,
+        &format!("{SYNC} --discard-withheld --cluster lost.json"),
+        "Discarded",
+    );
+    workspace.run_command(&format!("key destroy {first_id} --cluster other.json {APPROVAL}"));
+    let enrollment = build_enrollment(&workspace, "vendor");
+    workspace.run_command(&format!("{enrollment} --cluster other.json {APPROVAL}"));
+    client.update_cluster_file().await;
+    let state = keymend_api::ClusterFile::load_state(&path).unwrap();
+    assert_ne!(
+        state.get_key_status(&second_id.parse().unwrap()),
+        KeyStatus::Destroyed,
+        "known issue: a client saves a discarded destruction beside a repeated one"
+    );
+}
+
 /// The restore loses the destruction of the first key, a rotation, the destruction of the second key
 /// and the cancellation of the first.
 async fn lose_cancellation_after_rotation(workspace: &Workspace) -> (LocalCluster, String, String) {
