@@ -42,8 +42,8 @@ fn copy_fixture(name: &str) -> Workspace {
     workspace
 }
 
-/// Starts the nodes on a new block of loopback addresses.
-fn start_nodes(workspace: &Workspace) -> [NodeProcess; 5] {
+/// Gives the nodes a new block of loopback addresses.
+fn assign_addresses(workspace: &Workspace) {
     let prefix = select_loopback_prefix();
     for node_id in NODE_IDS {
         let host = format!("{prefix}{node_id}");
@@ -51,12 +51,14 @@ fn start_nodes(workspace: &Workspace) -> [NodeProcess; 5] {
             "node set-address {node_id} --peer-address {host}:7400 --api-address {host}:7401 \
              --offline {APPROVAL}"
         ));
-    }
-    let nodes = NODE_IDS.map(|node_id| {
         let config = format!("node-{node_id}/node.toml");
         workspace.write_file(&config, workspace.read_file(&config).replace("127.0.99.", &prefix));
-        start_node(workspace, node_id)
-    });
+    }
+}
+
+fn start_nodes(workspace: &Workspace) -> [NodeProcess; 5] {
+    assign_addresses(workspace);
+    let nodes = NODE_IDS.map(|node_id| start_node(workspace, node_id));
     workspace.run_command("cluster status --wait 5m");
     nodes
 }
@@ -109,6 +111,20 @@ fn verify_audit_log(workspace: &Workspace, node_id: u32) -> Value {
 #[test]
 fn nodes_load_every_share_change_and_audit_line() {
     FIXTURES.map(copy_fixture).into_iter().for_each(check_upgrade);
+}
+
+/// 0.2.0-alpha.1 leaves zeros in free blocks. No peer runs, so the node cannot end a recorded loss.
+#[test]
+#[should_panic(expected = "known issue: old free blocks count as a lost store")]
+fn old_free_blocks_are_no_lost_store() {
+    let workspace = copy_fixture("format-2");
+    assign_addresses(&workspace);
+    let _node = start_node(&workspace, 1);
+    wait_until("node 1 answers", || {
+        workspace.build_command("node status 1").output().unwrap().status.success()
+    });
+    let is_lost = workspace.get_path("node-1/data/store-lost").exists();
+    assert!(!is_lost, "known issue: old free blocks count as a lost store");
 }
 
 /// Returns the field that 0.1.0 and 04cd142 compare with 1 before they open a data directory.
