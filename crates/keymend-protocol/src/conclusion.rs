@@ -35,9 +35,10 @@ impl Context {
     /// T7: returns the keys of this holder that have a withheld cancellation, and can still have 3 shares.
     fn list_protected_keys(&self) -> impl Iterator<Item = &KeyId> {
         self.cluster.list_keys_lacking_cancellation().filter(|key_id| {
+            let mark = self.keys.cancellation_writes.keys_with_silent_quorum.get(key_id);
             self.is_placed_here(key_id)
                 && (self.find_sole_certificate(key_id).is_none()
-                    || self.keys.cancellation_writes.keys_with_silent_quorum.contains(key_id))
+                    || mark.is_some_and(|expiry| expiry.is_none_or(|time| self.get_now() < time)))
         })
     }
 

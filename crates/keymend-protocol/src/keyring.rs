@@ -62,7 +62,8 @@ pub(crate) struct CancellationWrites {
     pub(crate) written_count: usize,
     pub(crate) stored_count: usize,
     /// The keys of which 3 holders were silent then. Those can have shares, and lack the cancellation.
-    pub(crate) keys_with_silent_quorum: BTreeSet<KeyId>,
+    /// A repetition with fewer silent holders sets the time at which that mark expires.
+    pub(crate) keys_with_silent_quorum: BTreeMap<KeyId, Option<Instant>>,
 }
 
 pub(crate) struct EntryWrite {

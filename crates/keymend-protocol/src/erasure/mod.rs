@@ -64,6 +64,8 @@ impl From<ErasureResult> for JobResult {
 struct OpenErasure {
     destruction: Destruction,
     has_voted: bool,
+    /// When this process first found that it had yet to count the waiting period.
+    counting_since: Option<Instant>,
     votes: BTreeMap<NodeId, Endorsement>,
     /// The holders that have sent a certificate.
     certified_nodes: BTreeSet<NodeId>,
@@ -96,6 +98,10 @@ impl Erasures {
     pub(crate) fn handle_cluster_change(&mut self, context: &mut Context) {
         context.update_erasure_certificates();
         self.open.retain(|_, open| open.destruction.is_winner(&context.cluster));
+        // A retirement can make the received votes sufficient, and only a vote assembles a certificate.
+        for open in self.open.values_mut().filter(|open| open.votes.len() >= THRESHOLD) {
+            open.has_voted &= open.assemble_certificate(context).is_none();
+        }
         self.is_scan_current = false;
     }
 
@@ -108,6 +114,7 @@ impl Erasures {
             let open = OpenErasure {
                 destruction,
                 has_voted: false,
+                counting_since: None,
                 votes: BTreeMap::new(),
                 certified_nodes: BTreeSet::new(),
                 next_request_at: context.get_now(),
@@ -148,8 +155,9 @@ impl Erasures {
         drop(key_ids);
         for key_id in slice {
             // P10: the disk can be a restored one, which has lost the cancellation of a pending erasure.
+            // A move can make any node a holder, and only a certificate shows that none is pending.
             if !self.has_finished_scan
-                && has_entry(context, &key_id)
+                && (has_entry(context, &key_id) || !context.is_key_erased(&key_id))
                 && context.has_counted_waiting_period(&key_id)
             {
                 self.unstored_receipts
@@ -180,6 +188,12 @@ impl Erasures {
             let Some(open) = self.open.get_mut(&key_id) else { continue };
             let is_final = context.can_erase_key(&key_id);
             let has_counted = self.has_finished_scan && context.has_counted_waiting_period(&key_id);
+            if self.has_finished_scan && !has_counted {
+                let (now, unix_ms) = (context.get_now(), context.time.unix_ms);
+                let counted_ms = (now - *open.counting_since.get_or_insert(now)).as_millis() as u64;
+                let receipts = context.cluster.correct_receipts(&key_id, counted_ms, unix_ms);
+                self.unstored_receipts.extend(receipts);
+            }
             let is_counting = context.awaits_own_count(&key_id)
                 || (!context.is_key_erased(&key_id) && !has_counted);
             if context.is_key_destroyed(&key_id) {

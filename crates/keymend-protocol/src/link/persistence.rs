@@ -1,7 +1,12 @@
 //! What each write of the cluster state contains, so that its cost does not grow with the state.
 
+use std::time::Duration;
+
 use crate::Context;
 use crate::cluster::{CancelledDestruction, ScheduleReceipt, SignedChange, VoteRecord, has_quorum};
+
+/// T7: the time that `cluster sync` has to show a cancellation to the other responsive holders.
+const SILENT_QUORUM_EXPIRY_DELAY: Duration = Duration::from_secs(30);
 
 impl Context {
     /// Adds the `accepted` changes and entries to the next write.
@@ -34,8 +39,13 @@ impl Context {
                 let holders = placement.select_holders(key_id.get_seed());
                 holders.contains(&self.id) && has_quorum(&holders, |id| !self.is_responsive(*id))
             });
-            let key_ids = &mut self.keys.cancellation_writes.keys_with_silent_quorum;
-            key_ids.extend(has_silent_quorum.then_some(*key_id));
+            let expires_at = self.get_now() + SILENT_QUORUM_EXPIRY_DELAY;
+            let marks = &mut self.keys.cancellation_writes.keys_with_silent_quorum;
+            if has_silent_quorum {
+                marks.insert(*key_id, None);
+            } else if let Some(mark) = marks.get_mut(key_id) {
+                mark.get_or_insert(expires_at);
+            }
         }
         destructions.retain(|destruction| self.cluster.record_cancelled_destruction(*destruction));
         self.keys.cancellation_writes.unwritten.extend(destructions);

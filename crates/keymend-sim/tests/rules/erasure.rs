@@ -41,10 +41,14 @@ fn wait_for_erasure(cluster: &mut Cluster, key_id: KeyId) {
 
 /// Makes the running nodes note that the destruction of `key_id` has a cancellation that they lack.
 fn record_withheld_cancellation(cluster: &mut Cluster, key_id: KeyId) {
+    record_withheld_cancellation_on(cluster, key_id, &cluster.list_running_nodes());
+}
+
+fn record_withheld_cancellation_on(cluster: &mut Cluster, key_id: KeyId, node_ids: &[NodeId]) {
     let cancellation = cluster.get_cluster_state().propose_key_status(key_id, KeyStatus::Disabled);
     let (history, unix_ms) = ([cluster.approve_records(vec![cancellation])], cluster.get_unix_ms());
-    for node_id in cluster.list_running_nodes() {
-        cluster.with_node(node_id, |node| {
+    for node_id in node_ids {
+        cluster.with_node(*node_id, |node| {
             let state = node.get_cluster_state();
             let destructions = state.find_cancelled_destructions(&history, unix_ms);
             assert_eq!(destructions.len(), 1);
@@ -1045,4 +1049,148 @@ fn restored_node_recovers_before_its_own_waiting_period_ends() {
         cluster.run_for(2 * WAITING_PERIOD);
         assert_eq!(count_shares(&cluster), 0, "{later_change_count}");
     }
+}
+
+/// The first holder has no links during the first `cluster sync`, so 4 holders are silent for it.
+#[test]
+fn repeated_cancellation_ends_the_delay_by_a_holder_that_was_partitioned() {
+    let (mut cluster, _, key_id, holders) = start_with_key(5);
+    let other_id = cluster.create_key(Scheme::Ed25519).record.key_id;
+    destroy_key(&mut cluster, key_id);
+    wait_for_erasure(&mut cluster, key_id);
+    cluster.partition_nodes(&holders[..1]);
+    cluster.run_for(10 * SECOND);
+    record_withheld_cancellation(&mut cluster, key_id);
+    cluster.heal_partitions();
+    cluster.run_for(10 * SECOND);
+    destroy_key(&mut cluster, other_id);
+    cluster.run_for(60 * SECOND);
+    record_withheld_cancellation(&mut cluster, key_id);
+    // The other holders' requests of that command can be slower.
+    cluster.run_for(20 * SECOND);
+    assert_eq!(count_shares(&cluster, other_id), 5);
+    wait_for_erasure(&mut cluster, other_id);
+}
+
+/// Returns a cluster with a destroyed key whose period has ended, and whose first holder is partitioned.
+fn start_with_delayed_erasure(node_count: u32) -> (Cluster, KeyId, [NodeId; 5]) {
+    let (mut cluster, _, key_id, holders) = start_with_key(node_count);
+    assert!(cluster.publish_proposal(&cluster.propose_schedule(key_id, WAITING_PERIOD)));
+    cluster.run_for(2 * WAITING_PERIOD);
+    cluster.partition_nodes(&holders[..1]);
+    cluster.run_for(10 * SECOND);
+    cluster.set_key_status(key_id, KeyStatus::Destroyed);
+    cluster.run_for(10 * SECOND);
+    (cluster, key_id, holders)
+}
+
+#[test]
+fn clock_that_was_ahead_at_the_start_delays_an_erasure_by_one_period() {
+    let (mut cluster, key_id, holders) = start_with_delayed_erasure(5);
+    for holder in holders {
+        cluster.set_clock_skew(holder, 365 * 86_400_000);
+        cluster.restart_node(holder);
+    }
+    cluster.heal_partitions();
+    cluster.run_for(5 * SECOND);
+    holders.iter().for_each(|holder| cluster.set_clock_skew(*holder, 0));
+    cluster.run_for(WAITING_PERIOD - 20 * SECOND);
+    assert_eq!(count_shares(&cluster, key_id), 5);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(count_shares(&cluster, key_id), 0);
+}
+
+/// The new holders vote while the old layout has only 2 votes, so no vote completes a certificate.
+#[test]
+fn retirement_after_all_votes_completes_the_erasure() {
+    let (mut cluster, key_id, holders) = start_with_delayed_erasure(8);
+    holders[..3].iter().for_each(|holder| cluster.restart_node(*holder));
+    cluster.heal_partitions();
+    cluster.run_for(5 * SECOND);
+    cluster.change_layout(&[], &holders[..3]);
+    cluster.wait_until("the old layout has no keys", can_retire);
+    cluster.run_for(30 * SECOND);
+    assert_eq!(count_shares(&cluster, key_id), 5);
+    cluster.retire_old_layouts();
+    wait_for_erasure(&mut cluster, key_id);
+}
+
+/// Drains the only holder with a share of a destroyed key. As after a salvage, no certificate has
+/// survived, and all holders count the period again.
+fn drain_last_share_of_a_destroyed_key() -> Cluster {
+    let (mut cluster, _, holders) = start_with_delayed_erasure(5);
+    holders[1..].iter().for_each(|holder| cluster.destroy_node(*holder));
+    cluster.restart_node(holders[0]);
+    cluster.heal_partitions();
+    replace_nodes(&mut cluster, &holders[1..]);
+    let added = [cluster.add_node()];
+    cluster.change_layout(&added, &holders[..1]);
+    cluster.run_for(30 * SECOND);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "known issue: a share of a destroyed key delays a retirement")]
+fn last_share_of_a_destroyed_key_delays_no_retirement() {
+    let cluster = drain_last_share_of_a_destroyed_key();
+    assert!(can_retire(&cluster), "known issue: a share of a destroyed key delays a retirement");
+}
+
+#[test]
+fn retirement_names_the_waiting_period_of_a_destroyed_key_and_ends_with_it() {
+    let mut cluster = drain_last_share_of_a_destroyed_key();
+    let blockers = list_blockers(&cluster).join("; ");
+    assert!(blockers.contains("the key's waiting period"), "{blockers}");
+    assert!(cluster.run_until(WAITING_PERIOD, can_retire));
+}
+
+/// The 3 restored holders have their peer links, and only `cluster sync` cannot reach them.
+#[test]
+#[should_panic(expected = "known issue: holders that only the command misses are unprotected")]
+fn withheld_cancellation_protects_restored_holders_that_only_the_command_misses() {
+    let (mut cluster, key_id, holders) = start_with_delayed_erasure(5);
+    let backups = take_backups(&cluster, &holders[2..]);
+    cluster.heal_partitions();
+    wait_for_erasure(&mut cluster, key_id);
+    cluster.crash_node(holders[1]);
+    backups.iter().for_each(|(holder, backup)| cluster.restore_disk(*holder, backup));
+    cluster.run_for(10 * SECOND);
+    record_withheld_cancellation_on(&mut cluster, key_id, &holders[..1]);
+    assert_eq!(count_shares(&cluster, key_id), 3);
+    cluster.restart_node(holders[1]);
+    cluster.run_for(2 * WAITING_PERIOD);
+    let message = "known issue: holders that only the command misses are unprotected";
+    assert_eq!(count_shares(&cluster, key_id), 3, "{message}");
+}
+
+#[test]
+fn renewed_period_outlasts_the_retirement_of_three_holders() {
+    let (mut cluster, key_id, holders) = start_with_delayed_erasure(8);
+    cluster.heal_partitions();
+    cluster.list_nodes().into_iter().for_each(|node_id| cluster.restart_node(node_id));
+    cluster.run_for(5 * SECOND);
+    cluster.change_layout(&[], &holders[..3]);
+    cluster.wait_until("the old layout has no keys", can_retire);
+    assert_eq!(count_shares(&cluster, key_id), 5);
+    cluster.retire_old_layouts();
+    cluster.run_for(30 * SECOND);
+    assert_eq!(count_shares(&cluster, key_id), 5);
+    cluster.run_for(WAITING_PERIOD);
+    assert_eq!(count_shares(&cluster, key_id), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a clock that is behind at the start renews no period")]
+fn clock_that_was_behind_at_the_start_ends_no_renewed_period() {
+    let (mut cluster, key_id, holders) = start_with_delayed_erasure(5);
+    for holder in holders {
+        cluster.set_clock_skew(holder, -3_600_000);
+        cluster.restart_node(holder);
+    }
+    cluster.heal_partitions();
+    cluster.run_for(5 * SECOND);
+    holders.iter().for_each(|holder| cluster.set_clock_skew(*holder, 0));
+    cluster.run_for(WAITING_PERIOD / 2);
+    let message = "known issue: a clock that is behind at the start renews no period";
+    assert_eq!(count_shares(&cluster, key_id), 5, "{message}");
 }

@@ -129,18 +129,6 @@ impl ClusterState {
             true => "; an unrecoverable key stays until it is salvaged, restored or destroyed",
             false => "",
         };
-        // T7: a former holder counts a key whose withheld cancellation it has verified.
-        let describe_erasure_wait = |node_id: NodeId| {
-            let mut waits = statuses.values().flat_map(|status| &status.waits);
-            let is_awaited = waits
-                .any(|wait| wait.reason == WaitReason::Erasure && wait.node_ids.contains(&node_id));
-            match is_awaited {
-                true => {
-                    "; if its log names a withheld cancellation, put that in force with `key disable`"
-                }
-                false => "",
-            }
-        };
         let list_cell_blockers = |cell: &Cell| {
             let mut blockers = Vec::new();
             let mut unconfirmed = Vec::new();
@@ -150,7 +138,7 @@ impl ClusterState {
                     Some(count) => blockers.push(
                         describe_remaining_keys(self, &statuses[&member.node_id], count)
                             + loss_hint
-                            + describe_erasure_wait(member.node_id),
+                            + describe_erasure_wait(member.node_id, statuses),
                     ),
                     None if lost_nodes.contains(&member.node_id)
                         && !statuses.contains_key(&member.node_id) => {}
@@ -225,6 +213,27 @@ impl ClusterState {
             Some(layout) => layout.get_layout().cells.iter().flat_map(list_cell_blockers).collect(),
             None => vec!["the layout is unknown".into()],
         }
+    }
+}
+
+/// T7: returns the suffix of a refusal for `node_id`, which is empty unless an erasure waits for that node.
+///
+/// It counts a key whose withheld cancellation it has verified, or whose remaining shares cannot move.
+fn describe_erasure_wait(node_id: NodeId, statuses: &BTreeMap<NodeId, NodeStatus>) -> &'static str {
+    // A node's own wait names no node if only its withheld cancellation delays the erasure.
+    let is_awaited = statuses.values().any(|status| {
+        status.waits.iter().filter(|wait| wait.reason == WaitReason::Erasure).any(|wait| {
+            wait.node_ids.contains(&node_id)
+                || (status.node_id == node_id && wait.node_ids.is_empty())
+        })
+    });
+    match is_awaited {
+        true => {
+            "; the erasure of a destroyed key waits for that node: if its log names a withheld \
+             cancellation, put that in force with `key disable`, or else wait for up to the key's \
+             waiting period; if nobody needs that key, stop the node instead"
+        }
+        false => "",
     }
 }
 
