@@ -107,8 +107,8 @@ impl Sweep {
     ///
     /// Returns `None` while the count is unknown. A count of 0 proves nothing before the node knows
     /// all its keys, except those that only silent, drained nodes could show.
-    /// An abandoned creation is not counted, since it never moves. Nor is a suspended share, but its
-    /// drained node then reports no count, like a stopped one.
+    /// An abandoned creation is not counted, since it never moves. Nor is a suspended share, but while
+    /// one of its holders is drained, its node reports no count, like a stopped one.
     pub(crate) fn count_awaiting_move(
         &self,
         context: &Context,
@@ -126,7 +126,7 @@ impl Sweep {
         Some(durable.len() + staged.count() - abandoned.count()).filter(|count| {
             *count > 0
                 || (is_state_stored
-                    && !context.is_drained_with_suspended_share()
+                    && !context.has_suspended_share_with_drained_holder()
                     && (reconciler.is_recovery_complete(context)
                         || reconciler.awaits_only_drained_peers(context)))
         })

@@ -82,7 +82,7 @@ impl Context {
     /// L4: returns whether this node has a suspended share that it erases at the end of its own count of
     /// the waiting period, or now, and a holder of that version is drained. Otherwise successive
     /// retirements could each remove one disk with such a share.
-    pub(crate) fn is_drained_with_suspended_share(&self) -> bool {
+    pub(crate) fn has_suspended_share_with_drained_holder(&self) -> bool {
         let Some(newest) = self.cluster.get_newest_layout() else { return false };
         let is_drained = |holder: &NodeId| {
             newest.find_cell(*holder).is_none() && !self.cluster.is_removed(*holder)
