@@ -513,7 +513,6 @@ def test_gateway_does_not_start_without_its_earlier_payments(service):
     assert (result.returncode, "gateway-history.sqlite" in result.stderr) == (2, True), result
 
 
-@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
 def test_failed_write_of_a_report_refuses_no_equal_withdrawal(service):
     """A lock on the history file outlasts the gateway's wait of 5 s."""
     withdrawal = service.build_withdrawal()
@@ -525,10 +524,7 @@ def test_failed_write_of_a_report_refuses_no_equal_withdrawal(service):
         time.sleep(8)
     service.withdraw_with_retries(service.build_withdrawal())
     service.restart_regularly()
-    answer = service.send_transaction(withdrawal)
-    if "error" in answer:
-        assert answer["error"]["data"]["equal_transaction_id"] == first_hash
-        raise KnownIssueError("the second withdrawal got nonce_used with the hash of the first")
+    assert service.send_transaction(withdrawal)["result"] != first_hash
 
 
 def test_permanent_internal_error_blocks_no_other_payment(service):

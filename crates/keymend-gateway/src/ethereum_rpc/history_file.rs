@@ -41,6 +41,8 @@ const UPGRADE_FROM_FORMAT_2: &str = "
 const STOP_WRITE_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long the last writes of `is_reported` may delay the exit.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// It is below [`FLUSH_TIMEOUT`], so a stop includes one more attempt.
+const REPORT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a start waits for another process's lock.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(60);
 /// A busy gateway frees the lock only briefly, which SQLite's own intervals of 100 ms miss.
@@ -224,12 +226,18 @@ impl HistoryFile {
         wait_for_write(self.writer.queue_write(vec![reference], true), timeout).await
     }
 
-    /// Writes `is_reported` of `references` without a sync. A failure only warns.
+    /// Writes `is_reported` of `references` without a sync. It warns about a failure, and repeats
+    /// the write until it succeeds.
     pub(super) fn save_reports(&self, references: Vec<EntryReference>) {
         let (writer, receiver) = (self.writer.clone(), self.report_tracker.subscribe());
         // The worker runs this task next, after the poll in which the connection sends the response.
         tokio::spawn(async move {
-            writer.queue_write(references, false).await.unwrap_or_else(print_write_warning);
+            if let Err(error) = writer.queue_write(references.clone(), false).await {
+                print_write_warning(error);
+                while writer.queue_write(references.clone(), false).await.is_err() {
+                    sleep(REPORT_RETRY_INTERVAL).await;
+                }
+            }
             drop(receiver);
         });
     }

@@ -1,0 +1,13 @@
+# The failed write of a report was never repeated
+
+**Found by** a model tester.
+
+**Symptom.** Another gateway held the history file's lock for 7 s while this one answered a payment. After a regular restart 15 s later, an equal withdrawal got `nonce_used` with that payment's hash. Nothing was paid twice.
+
+**Cause.** The write of `is_reported` failed after 5 s, and only warned.
+
+**Fix.** It is repeated each second until it succeeds. Each attempt reads the current history, so it overtakes no later write. New payments fail while the file does, which bounds the number of waiting reports.
+
+**Cost.** While the file is still unwritable, a stop waits its full 2 s for the reports.
+
+**Test.** `test_failed_write_of_a_report_refuses_no_equal_withdrawal`.
