@@ -64,6 +64,26 @@ The last 6 leave gaps. No mutation shows that a test depends on `has_announced_f
 
 `--quick` passed throughout, because a replacement can name a field that no longer exists. Generating the switches in `mutations/run` would make a full run cheap enough for each release.
 
+## 743 mutations at a5e72c22
+
+`mutations/run` ran in two parts at once, with 3 jobs each, for about 85 minutes on a loaded machine. **733 were killed and 10 survived**; all compiled. No survivor showed a product bug.
+
+| Survivor | Cause | Repair |
+|---|---|---|
+| R11 `query-keys-while-every-page-is-late` | An early return on `is_link_behind` decides first | The mutation makes that variable false |
+| T8 `finish-destruction-unasked` | A locked destruction has its own check | The mutation edits that check, and the new `deliver-destruction-unasked` the other |
+| T10 `save-uncommitted-download` | A client no longer takes an uncommitted change from one node | A new test with 3 nodes |
+| R8 `announce-gap-for-silent-holders` | The test's keys are suspended, and the mutation only affects tasks | It names a test with unsettled versions, which stay tasks |
+| R6 `count-lost-share-as-erased` | The test's key is suspended, so no round follows its destruction | It names a test whose key stays a task |
+| R8 `keep-outdated-completion` | The restored holder learns of the key anyway, probably from the catalog, and is blocked on it | It names a test without keys |
+| L4 `count-keys-before-recovery` | By reading: the unfinished handover also withholds the count | A new test without a handover |
+| D2 `ignore-changed-identity` | By reading: the first write raises the directory format, which watches the file too | A new test of a reopened directory |
+| T4 `await-no-other-audit-log` | By reading: the holders with working logs were signers | A new test with one that does not sign |
+| R10 `never-probe-the-audit-log` | A creation logs `dealt`, so the log fails without the probe | A unit test of the probe. The old edit is now `request-no-audit-probe`, whose test also fails a vote, which has no event |
+
+A build without suspensions confirmed both causes that name them: each old test then passed without its mutation, and failed with it.
+An operator change cannot replace the creation in the last test, because it has an event too.
+
 ## The simulator and the known key losses
 
 The three protocol variants that lose a key in the abstract model, and a fourth, each fail a directed test. The random
