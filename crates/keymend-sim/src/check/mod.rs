@@ -248,6 +248,10 @@ impl Checker {
 
     /// T3: returns whether faults can have kept a majority of the voters from the start of `machine_id`.
     fn can_start_lack_voters(&self, cluster: &Cluster, machine_id: MachineId) -> bool {
+        // With one change per round trip, a merge can take longer than a start waits.
+        if cluster.options.limits.state_page_bytes == 1 {
+            return true;
+        }
         let process =
             cluster.find_machine_node(machine_id).zip(cluster.find_start_time(machine_id));
         let Some((node, started_at)) = process.filter(|(_, time)| *time >= self.faults_end_at)

@@ -111,7 +111,7 @@ impl Default for ClusterOptions {
 /// Time advances only in [`Self::step`] and in the methods that wait. A method that names a
 /// [`NodeId`] acts on the machine that has that node's address, and panics if there is none.
 pub struct Cluster {
-    options: ClusterOptions,
+    pub(crate) options: ClusterOptions,
     rng: ChaCha8Rng,
     queue: queue::EventQueue,
     machines: Vec<Machine>,
