@@ -9,7 +9,7 @@ The holders erased the key within seconds of their start, and `cluster sync` nee
 It does so in its first scan of the key statuses, and votes only after that scan.
 
 **Argument.** A restore starts every process, and a certificate needs 3 votes, each with the voter's own count. The change only withholds votes, so nothing is erased that was kept before.
-A receipt other than 0 is never raised, so restarts delay an erasure by at most one period from each holder's first, after the fixes for [a clock that is ahead](clock-ahead-at-a-start-delayed-an-erasure.md) and for [a retirement](retirement-after-the-votes-prevented-an-erasure.md). Up to 2 restarted holders erase by the others' certificate.
+A receipt other than 0 is never raised, so restarts delay an erasure by at most one period from each holder's first, after the fix for [a retirement](retirement-after-the-votes-prevented-an-erasure.md), unless [their clocks are ahead](clock-ahead-at-a-start-delayed-an-erasure.md). Up to 2 restarted holders erase by the others' certificate.
 A holder that has erased the key keeps its count, unless the same change destroys a key of which it has no certificate. So it usually still gives the further votes that a restored former holder needs; otherwise that one waits for a period.
 
 **A move ended the period.** At first only nodes with an entry renewed their receipt. A model tester drained and retired 3 restored holders, and the new holders voted with their old counts, 8 s after the restore.

@@ -64,8 +64,6 @@ impl From<ErasureResult> for JobResult {
 struct OpenErasure {
     destruction: Destruction,
     has_voted: bool,
-    /// When this process first found that it had yet to count the waiting period.
-    counting_since: Option<Instant>,
     votes: BTreeMap<NodeId, Endorsement>,
     /// The holders that have sent a certificate.
     certified_nodes: BTreeSet<NodeId>,
@@ -114,7 +112,6 @@ impl Erasures {
             let open = OpenErasure {
                 destruction,
                 has_voted: false,
-                counting_since: None,
                 votes: BTreeMap::new(),
                 certified_nodes: BTreeSet::new(),
                 next_request_at: context.get_now(),
@@ -188,12 +185,6 @@ impl Erasures {
             let Some(open) = self.open.get_mut(&key_id) else { continue };
             let is_final = context.can_erase_key(&key_id);
             let has_counted = self.has_finished_scan && context.has_counted_waiting_period(&key_id);
-            if self.has_finished_scan && !has_counted {
-                let (now, unix_ms) = (context.get_now(), context.time.unix_ms);
-                let counted_ms = (now - *open.counting_since.get_or_insert(now)).as_millis() as u64;
-                let receipts = context.cluster.correct_receipts(&key_id, counted_ms, unix_ms);
-                self.unstored_receipts.extend(receipts);
-            }
             let is_counting = context.awaits_own_count(&key_id)
                 || (!context.is_key_erased(&key_id) && !has_counted);
             if context.is_key_destroyed(&key_id) {

@@ -133,32 +133,6 @@ impl ClusterState {
         })
     }
 
-    /// Backdates the receipts of the destroyed `key_id`, if this node has known of its destruction for
-    /// the whole period: for `counted_ms` on the monotonic clock. Returns the changed receipts.
-    ///
-    /// A wall clock that was ahead at a receipt would otherwise delay the erasure by its offset.
-    pub fn correct_receipts(
-        &mut self,
-        key_id: &KeyId,
-        counted_ms: u64,
-        unix_ms: u64,
-    ) -> Vec<ScheduleReceipt> {
-        let schedule = self
-            .find_schedule(key_id)
-            .filter(|schedule| counted_ms >= self.get_period_ms(schedule).max(MIN_LATE_PERIOD_MS));
-        let changes =
-            [schedule.map(|own| own.change), schedule.and(self.find_destruction_change(key_id))];
-        let unix_ms = unix_ms.saturating_sub(counted_ms);
-        let mut receipts = Vec::new();
-        for change in changes.into_iter().flatten() {
-            if self.schedule_receipts.get(&change).is_some_and(|stored_ms| *stored_ms > unix_ms) {
-                self.schedule_receipts.insert_value(change, unix_ms);
-                receipts.push(ScheduleReceipt { change, unix_ms });
-            }
-        }
-        receipts
-    }
-
     /// Returns whether this node has known of the present schedule of `key_id` for its whole period,
     /// and also of its destruction if that is late.
     pub fn has_counted_waiting_period(&self, key_id: &KeyId, unix_ms: u64) -> bool {
