@@ -130,7 +130,7 @@ impl ClusterFile {
 
     /// Like [`Self::merge_into`], for a file that has had all of `saved_state`. What it has lost
     /// since, such as a discarded destruction, returns only if a newer change needs it, or if
-    /// the file has lost a restriction or a rotation, and no destruction (T10).
+    /// the file has lost a restriction, a cancellation or a rotation (T10).
     pub fn merge_additions_into(
         path: impl AsRef<Path>,
         state: &ClusterState,
@@ -161,6 +161,16 @@ impl ClusterFile {
                 let (mut additions, mut extended) = (state.list_portable_changes(), stored.clone());
                 additions.retain(|change| !is_saved(&change.compute_digest()));
                 let mut outcome = extended.merge_changes(&additions);
+                if !outcome.refused.is_empty() {
+                    // The nodes may have regained one of several discarded destructions.
+                    let mut completed = stored.clone();
+                    let retried =
+                        completed.merge_changes(&add_ancestors(additions, &stored, state));
+                    let lost = list_lost_changes(&completed, state);
+                    if lost.iter().any(|change| has_key_status(change, KeyStatus::Destroyed)) {
+                        (extended, outcome) = (completed, retried);
+                    }
+                }
                 if outcome.refused.is_empty() && !has_lost_restriction(&extended, state) {
                     stored = extended;
                 } else {
@@ -200,17 +210,48 @@ impl ClusterFile {
     }
 }
 
-/// T6: returns whether `stored` lacks a restriction or a rotation of `state`, and no destruction.
+/// T6: returns whether `stored` lacks a restriction, a cancellation or a rotation of `state`.
 /// A discard keeps those that can be delivered, so an older copy has then replaced the file.
 fn has_lost_restriction(stored: &ClusterState, state: &ClusterState) -> bool {
+    list_lost_changes(stored, state).iter().any(|change| {
+        change.is_restriction()
+            || matches!(change, Change::Rotation { .. })
+            || has_key_status(change, KeyStatus::Enabled)
+    })
+}
+
+/// Returns the changes of `state` that `stored` lacks.
+fn list_lost_changes(stored: &ClusterState, state: &ClusterState) -> Vec<Change> {
     let missing =
         state.get_changes().iter().filter(|(digest, _)| !stored.get_changes().contains_key(digest));
-    let changes = Vec::from_iter(missing.flat_map(|(_, signed)| signed.parse_body()));
-    let is_destruction = |record: &Record| matches!(record, Record::KeyStatus(key) if key.status == KeyStatus::Destroyed);
+    missing.flat_map(|(_, signed)| signed.parse_body()).collect()
+}
+
+fn has_key_status(change: &Change, status: KeyStatus) -> bool {
+    (change.get_records().iter())
+        .any(|record| matches!(record, Record::KeyStatus(key) if key.status == status))
+}
+
+/// Returns `additions` with the ancestors of their entries and the changes that all these entries
+/// list, as far as `stored` lacks them.
+fn add_ancestors(
+    additions: Vec<SignedChange>,
+    stored: &ClusterState,
+    state: &ClusterState,
+) -> Vec<SignedChange> {
+    let mut pending = Vec::from_iter(additions.iter().map(SignedChange::compute_digest));
+    let mut required = BTreeSet::from_iter(pending.iter().copied());
+    while let Some(digest) = pending.pop() {
+        let entry = state.get_log_entry(&digest).and_then(|signed| signed.parse_entry().ok());
+        let references =
+            entry.into_iter().flat_map(|entry| entry.parents.into_iter().chain(entry.changes));
+        pending.extend(references.filter(|digest| {
+            stored.get_portable_change(digest).is_none() && required.insert(*digest)
+        }));
+    }
+    let mut changes = state.list_portable_changes();
+    changes.retain(|change| required.contains(&change.compute_digest()));
     changes
-        .iter()
-        .any(|change| change.is_restriction() || matches!(change, Change::Rotation { .. }))
-        && !changes.iter().flat_map(Change::get_records).any(is_destruction)
 }
 
 /// Locks the file to which `path` leads, and calls `edit` with it and with its own path.

@@ -676,27 +676,51 @@ async fn running_client_completes_an_older_copy_of_its_file() {
     assert_eq!(state.get_digest(), workspace.load_state().get_digest());
 }
 
+/// Returns the state that a running client saves after a restore has lost `commands`.
 /// The restore returns the nodes and the client's file to the same state, so the next entry fits that file.
-#[tokio::test(flavor = "multi_thread")]
-async fn running_client_returns_a_lost_revocation_to_its_restored_file() {
+async fn save_after_lost_commands(
+    commands: &[&str],
+) -> (keymend_protocol::cluster::ClusterState, keymend_protocol::KeyId) {
     let workspace = Workspace::new();
-    let (cluster, key_id) = start_copied_cluster(&workspace).await;
-    workspace.run_command(&format!("client revoke vendor {APPROVAL}"));
+    let (cluster, other_id) = start_copied_cluster(&workspace).await;
+    let key_id = workspace.run_command("key create --scheme ed25519");
+    let schedule = format!("key schedule-destruction {key_id} --waiting-period 1ms {APPROVAL}");
+    workspace.run_command(&schedule);
+    workspace.write_file("outdated.json", workspace.read_file("cluster.json"));
+    copy_disks(&workspace, &cluster, "node", "backup").await;
+    for command in commands {
+        workspace.run_command(&format!("{} {APPROVAL}", command.replace("KEY", &key_id)));
+    }
     restore_disks(&workspace, &cluster).await;
     let path = workspace.get_path("lost.json");
     let client = Client::from_files(&path, workspace.get_path("client.key")).unwrap();
     workspace.write_file("lost.json", workspace.read_file("outdated.json"));
-    workspace.run_command(&format!("key disable {key_id} {APPROVAL}"));
+    workspace.run_command(&format!("key disable {other_id} {APPROVAL}"));
     client.update_cluster_file().await;
     let state = keymend_api::ClusterFile::load_state(&path).unwrap();
-    assert_eq!(state.get_key_status(&key_id.parse().unwrap()), KeyStatus::Disabled);
+    assert_eq!(state.get_key_status(&other_id.parse().unwrap()), KeyStatus::Disabled);
+    (state, key_id.parse().unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_client_returns_a_lost_revocation_to_its_restored_file() {
+    let (state, _) = save_after_lost_commands(&["client revoke vendor"]).await;
     assert!(state.get_clients().values().any(|client| client.grants.is_empty()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(
-    expected = "known issue: a client saves a discarded destruction beside a repeated one"
-)]
+async fn running_client_returns_a_lost_revocation_beside_a_lost_destruction() {
+    let (state, _) = save_after_lost_commands(&["client revoke vendor", "key destroy KEY"]).await;
+    assert!(state.get_clients().values().any(|client| client.grants.is_empty()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_client_returns_a_lost_cancellation_to_its_restored_file() {
+    let (state, key_id) = save_after_lost_commands(&["key enable KEY"]).await;
+    assert_eq!(state.get_key_status(&key_id), KeyStatus::Enabled);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn discarded_destruction_stays_out_of_the_file_beside_a_repeated_one() {
     let workspace = Workspace::new();
     let cluster = workspace.start_cluster(5).await;
@@ -723,11 +747,9 @@ async fn discarded_destruction_stays_out_of_the_file_beside_a_repeated_one() {
     workspace.run_command(&format!("{enrollment} --cluster other.json {APPROVAL}"));
     client.update_cluster_file().await;
     let state = keymend_api::ClusterFile::load_state(&path).unwrap();
-    assert_ne!(
-        state.get_key_status(&second_id.parse().unwrap()),
-        KeyStatus::Destroyed,
-        "known issue: a client saves a discarded destruction beside a repeated one"
-    );
+    assert_ne!(state.get_key_status(&second_id.parse().unwrap()), KeyStatus::Destroyed,);
+    assert_eq!(state.get_key_status(&first_id.parse().unwrap()), KeyStatus::Destroyed);
+    assert!(state.get_clients().values().any(|client| client.name == "vendor"));
 }
 
 /// The restore loses the destruction of the first key, a rotation, the destruction of the second key
