@@ -455,12 +455,22 @@ fn drain_restored_holders_of_an_erased_key(restored_count: usize) -> (Cluster, K
 }
 
 fn restore_holders_of_an_erased_key(restored_count: usize) -> (Cluster, KeyId, Vec<NodeId>) {
+    restore_holders_after_a_move(restored_count, |cluster, _| {
+        let added = [(); 7].map(|()| cluster.add_node());
+        cluster.change_layout(&added, &[]);
+    })
+}
+
+/// `move_key` publishes the next layout, and gets the nodes that are restored afterwards.
+fn restore_holders_after_a_move(
+    restored_count: usize,
+    move_key: impl FnOnce(&mut Cluster, &[NodeId]),
+) -> (Cluster, KeyId, Vec<NodeId>) {
     let (mut cluster, key, key_id, former_holders) = start_with_key(5);
     cluster.wait_until_settled(&key);
     let restored = &former_holders[..restored_count];
     let backups = crate::mixed_backups::take_backups(&cluster, restored);
-    let added = [(); 7].map(|()| cluster.add_node());
-    cluster.change_layout(&added, &[]);
+    move_key(&mut cluster, restored);
     cluster.wait_until("the key has moved", can_retire);
     cluster.retire_old_layouts();
     let schedule = cluster.propose_schedule(key_id, WAITING_PERIOD);
@@ -503,6 +513,67 @@ fn restored_shares_of_an_erased_key_delay_no_retirement_of_another_node() {
     cluster.change_layout(&[], &[NodeId(12)]);
     assert!(cluster.run_until(20 * SECOND, can_retire), "{:?}", list_blockers(&cluster));
     assert_eq!(count_shares(&cluster, key_id), 3);
+}
+
+/// Restores 2 former holders of an erased key, and drains a third, which is dead and has no share.
+fn drain_dead_holder_beside_two_restored_shares() -> (Cluster, NodeId) {
+    let (mut cluster, key_id, restored) = restore_holders_of_an_erased_key(2);
+    let dead = (1..=5).map(NodeId).find(|node_id| !restored.contains(node_id)).unwrap();
+    cluster.run_for(10 * SECOND);
+    cluster.destroy_node(dead);
+    cluster.change_layout(&[], &[dead]);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(count_shares(&cluster, key_id), 2);
+    (cluster, dead)
+}
+
+#[test]
+#[should_panic(expected = "known issue: two restored shares delay the removal of a dead node")]
+fn two_restored_shares_of_an_erased_key_delay_no_retirement_of_a_dead_holder() {
+    let (cluster, _) = drain_dead_holder_beside_two_restored_shares();
+    assert!(
+        can_retire(&cluster),
+        "known issue: two restored shares delay the removal of a dead node"
+    );
+}
+
+#[test]
+fn refusal_beside_restored_shares_names_their_waiting_period() {
+    let (mut cluster, dead) = drain_dead_holder_beside_two_restored_shares();
+    let blockers = list_blockers(&cluster);
+    assert!(blockers.iter().all(|text| text.contains("key's waiting period")), "{blockers:?}");
+    assert_eq!(list_blockers_without(&cluster, &[dead]), [""; 0]);
+    assert!(cluster.run_until(WAITING_PERIOD, can_retire), "{:?}", list_blockers(&cluster));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a retirement removes 3 shares in two cells")]
+fn retirement_removes_no_three_restored_shares_in_two_cells() {
+    let publish_cells = |cluster: &mut Cluster, added: [&[NodeId]; 2]| {
+        let cells =
+            (0..).zip([6..12, 12..18].into_iter().zip(added)).map(|(cell_id, (kept, added))| {
+                let mut node_ids = Vec::from_iter(kept.map(NodeId).chain(added.iter().copied()));
+                node_ids.sort();
+                Cell::new(
+                    cell_id,
+                    node_ids.into_iter().map(|id| cluster.create_member(id)).collect(),
+                )
+            });
+        let number = cluster.get_cluster_state().get_newest_layout().unwrap().get_id().number + 1;
+        cluster.publish_records(vec![Record::Layout(Layout { number, cells: cells.collect() })]);
+    };
+    let (mut cluster, key_id, _) = restore_holders_after_a_move(3, |cluster, restored| {
+        assert_eq!([(); 12].map(|()| cluster.add_node())[11], NodeId(17));
+        publish_cells(cluster, [&restored[..2], &restored[2..]]);
+    });
+    cluster.run_for(10 * SECOND);
+    assert_eq!(count_shares(&cluster, key_id), 3);
+    publish_cells(&mut cluster, [&[], &[]]);
+    assert!(cluster.run_until(WAITING_PERIOD + 60 * SECOND, can_retire));
+    assert!(
+        count_shares(&cluster, key_id) < 3,
+        "known issue: a retirement removes 3 shares in two cells"
+    );
 }
 
 #[test]

@@ -176,7 +176,19 @@ impl ClusterState {
                         "are unreachable, cannot erase moved shares, or have not counted their keys yet"
                     }
                 };
-                blockers.push(format!("nodes {node_ids} {cause}{remedy}"));
+                let is_recovered_without_count = |member: &&Member| {
+                    statuses.get(&member.node_id).is_some_and(|status| {
+                        status.recovery.is_complete && status.keys.awaiting_move.is_none()
+                    })
+                };
+                let restore_hint = match unconfirmed.iter().any(is_recovered_without_count) {
+                    true => {
+                        "; a node that was restored with a share of a destroyed key reports no count \
+                         for up to that key's waiting period"
+                    }
+                    false => "",
+                };
+                blockers.push(format!("nodes {node_ids} {cause}{restore_hint}{remedy}"));
             }
             // A replacement has no share of an unrecoverable key, and so does not count it.
             // Without the inventories of its other holders, it does not even know the key.
