@@ -84,6 +84,8 @@ The last 6 leave gaps. No mutation shows that a test depends on `has_announced_f
 A build without suspensions confirmed both causes that name them: each old test then passed without its mutation, and failed with it.
 An operator change cannot replace the creation in the last test, because it has an event too.
 
+Of the mutations that later commits affect, 140 of the simulator's ran again at 5a64b7db, and all were killed.
+
 ## The simulator and the known key losses
 
 The three protocol variants that lose a key in the abstract model, and a fourth, each fail a directed test. The random
