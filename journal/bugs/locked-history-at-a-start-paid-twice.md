@@ -7,6 +7,6 @@ It warned and ran without the file, so the caller's new call was paid too. Two s
 
 **Fix.** A start repeats the opening for up to 60 s while the error is a lock. It then fails, and never falls back.
 
-**Cost.** A gateway does not start while another process keeps the lock. SQLite also reports `ENOLCK` as a lock, so a file system without locks needs a `--history-file` elsewhere.
+**Cost.** A gateway does not start while another process keeps the lock. At first it did not start on [a file system without locks](gateway-did-not-start-without-file-locks.md) either.
 
 **Test.** `test_start_waits_for_a_locked_default_history`. No test waits for the failure after 60 s.

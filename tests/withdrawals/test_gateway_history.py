@@ -18,6 +18,7 @@ import requests
 from chains import ETHER
 from faulty_node import INTERNAL_ERROR, TOKEN, RestartableGateway, lose_request
 from gateway_service import HIGH_FEES, LOOKUP, SEND, KnownIssueError
+from lock_faults import disable_record_locks
 from power_loss import install_sync_hook, set_sync_delay
 from processes import start_anvil, wait_until
 
@@ -242,6 +243,23 @@ def test_start_waits_for_a_locked_default_history(service):
         timer.join()
     data = service.expect_error(withdrawal, -32000, "nonce_used")
     service.assert_paid_once([withdrawal], [data["equal_transaction_id"]])
+
+
+def test_start_waits_for_a_locked_empty_history(service):
+    """Another gateway's first start holds this lock."""
+    service.gateway.process.kill()
+    service.gateway.process.wait()
+    for path in service.history_directory.glob("gateway-history.*"):
+        path.unlink()
+    with service.open_history() as connection:
+        connection.execute("BEGIN EXCLUSIVE")
+        timer = threading.Timer(3, connection.rollback)
+        timer.start()
+        service.gateway.start_process()
+        timer.join()
+    assert_next_payment_is_alone(service)
+    with service.open_history() as connection:
+        assert connection.execute("SELECT count(*) FROM transactions").fetchone() == (1,)
 
 
 def test_busy_writer_of_the_history_fails_no_payment(service):
@@ -493,7 +511,7 @@ def test_changed_repetition_after_a_restart_replaces_a_refused_payment(service):
     assert service.chain.eth.get_balance(service.chain.to_checksum_address(withdrawal["to"])) == 1
 
 
-@pytest.mark.parametrize("fault", ["no_directory", "no_access", "full_volume"])
+@pytest.mark.parametrize("fault", ["no_directory", "no_access", "no_locks", "full_volume"])
 def test_gateway_pays_without_the_default_history_file(service, monkeypatch, fault):
     for path in service.history_directory.glob("gateway-history.*"):
         path.unlink()
@@ -503,6 +521,9 @@ def test_gateway_pays_without_the_default_history_file(service, monkeypatch, fau
         path.symlink_to("absent/file")
     elif fault == "no_access":
         path.mkdir()
+    elif fault == "no_locks":
+        start_process = functools.partial(subprocess.Popen, preexec_fn=disable_record_locks)
+        monkeypatch.setattr(subprocess, "Popen", start_process)
     else:
         set_limit = functools.partial(resource.setrlimit, resource.RLIMIT_FSIZE, (0, -1))
         options = {"restore_signals": False, "preexec_fn": set_limit}

@@ -16,6 +16,8 @@ use keymend_http::StopToken;
 use keymend_types::encoding::decode_value;
 use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode, TransactionBehavior, params};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::Errno;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -89,7 +91,13 @@ impl AccountId {
 impl HistoryFile {
     /// Opens or creates the file. It waits up to 60 s for another process's lock.
     pub fn open_file(path: &Path) -> Result<Self> {
-        drop(OpenOptions::new().append(true).create(true).mode(0o600).open(path)?);
+        let file =
+            OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(path)?;
+        // SQLite reports `ENOLCK` as another process's lock. It can be temporary, so a file with content waits.
+        let lacks_locks = file.metadata()?.len() == 0
+            && fcntl_lock(&file, FlockOperation::NonBlockingLockShared) == Err(Errno::NOLCK);
+        ensure!(!lacks_locks, "its file system provides no locks (ENOLCK)");
+        drop(file);
         let path = std::path::absolute(path)?;
         let deadline = Instant::now() + OPEN_TIMEOUT;
         // SQLite does not wait for every lock: the change to WAL mode can fail at once.
