@@ -7,11 +7,11 @@ but the program could then open no file, and `AsyncClient.close` failed with "To
 
 **Cause.** The [bound of 1,024 requests](stall-locked-clients-out-of-the-cosigner.md) protected the co-signer, and ignored the client's own limit. `keymend` raises its soft limit, but the SDKs do not.
 
-**Fix.** A pool has at most three quarters of the process's descriptors, and one quarter while idle. [One quarter in all](small-connection-pool-limited-cosigning.md) was too little. It reads the limit at its first request, because a command parses its URLs before it raises the limit.
+**Fix.** A pool has at most two fifths of the process's descriptors. [One quarter](small-connection-pool-limited-cosigning.md) was too little, and [three quarters](batches-used-up-the-ephemeral-ports.md) too much. It reads the limit at its first request, because a command parses its URLs before it raises the limit.
 
 **Rejected.** A shorter idle timeout, or fewer idle connections, would still exhaust the descriptors during the burst. A lower fixed bound would limit every client of a distant co-signer.
 
-**Cost.** None from a limit of 4,096. With 1,024, a client has 768 open requests for each co-signer, which carry 4,000 requests/s up to a latency of 192 ms.
-The bound is for each pool, so simultaneous bursts to two co-signers, or through two clients of one process, can still need all descriptors.
+**Cost.** None from a limit of 2,560. With 1,024, a client has 408 open requests for each co-signer, which carry 4,000 requests/s up to a latency of 102 ms.
+The bound is for each pool, so simultaneous bursts to three co-signers, or through three clients of one process, can still need all descriptors.
 
 **Test.** `test_burst_leaves_file_descriptors_to_its_program`.

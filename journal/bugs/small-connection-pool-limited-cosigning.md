@@ -6,8 +6,10 @@
 
 **Cause.** A quarter of the descriptors allowed only 256 open requests.
 
-**Fix.** Open requests may use three quarters. The idle connections, which were the earlier symptom, keep their bound of one quarter.
+**Fix.** A pool may use two fifths. The first fix, three quarters for requests and one quarter for idle connections, [used up the ephemeral ports](batches-used-up-the-ephemeral-ports.md).
 
-**Cost.** Simultaneous bursts through two pools of one process can need all descriptors until the bursts end.
+**Cost.** Bursts through three pools of one process can need all descriptors.
 
-**Test.** `pool_admits_more_requests_than_it_keeps_idle_connections`.
+**Limit.** With a limit of 1,024, the same symptoms return above 408 open requests. No fraction avoids both them and `EMFILE`, since each request needs a descriptor. A higher limit does.
+
+**Test.** `second_batch_reuses_all_connections_of_the_first` asserts the fraction.

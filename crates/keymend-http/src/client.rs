@@ -56,20 +56,16 @@ struct ConnectionPool {
 }
 
 impl ConnectionPool {
-    fn new(connector: Connector) -> Self {
-        let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let [request_count, idle_count] = compute_pool_limits(descriptor_count, MAX_REQUEST_COUNT);
+    /// Returns a pool for at most two fifths of `descriptor_count`.
+    fn new(connector: Connector, descriptor_count: Option<u64>) -> Self {
+        let descriptor_count = descriptor_count.unwrap_or(u64::MAX);
+        let request_count = (descriptor_count / 5 * 2).min(MAX_REQUEST_COUNT as u64) as usize;
+        // With fewer idle connections than requests, each batch would redial and use up ephemeral ports.
         let client = (Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()))
-            .pool_max_idle_per_host(idle_count)
+            .pool_max_idle_per_host(request_count)
             .build(connector);
         Self { client, permits: Semaphore::new(request_count) }
     }
-}
-
-/// Returns the limits on open requests and on idle connections: 3/4 and 1/4 of `descriptor_count`.
-fn compute_pool_limits(descriptor_count: u64, max_count: usize) -> [usize; 2] {
-    [3, 1]
-        .map(|quarter_count| (descriptor_count / 4 * quarter_count).min(max_count as u64) as usize)
 }
 
 impl FromStr for Endpoint {
@@ -123,7 +119,9 @@ impl Endpoint {
         if let Some(authorization) = authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
-        let pool = self.pool.get_or_init(|| ConnectionPool::new(self.connector.clone()));
+        let pool = self.pool.get_or_init(|| {
+            ConnectionPool::new(self.connector.clone(), getrlimit(Resource::Nofile).current)
+        });
         let exchange = async {
             let _permit = pool.permits.acquire().await?;
             let request = request.header(CONTENT_TYPE, "application/json").body(body.into())?;
@@ -176,11 +174,53 @@ impl fmt::Debug for Endpoint {
 
 #[cfg(test)]
 mod tests {
-    use super::compute_pool_limits;
+    use std::sync::atomic::{AtomicUsize, Ordering};
 
-    #[test]
-    fn pool_admits_more_requests_than_it_keeps_idle_connections() {
-        assert_eq!(compute_pool_limits(1024, 1024), [768, 256]);
-        assert_eq!(compute_pool_limits(u64::MAX, 1024), [1024, 1024]);
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+    use tokio::sync::Barrier;
+    use tokio::task::{JoinSet, yield_now};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn second_batch_reuses_all_connections_of_the_first() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let endpoint: Endpoint = url.parse().unwrap();
+        let create_pool = |count| ConnectionPool::new(endpoint.connector.clone(), Some(count));
+        assert_eq!(create_pool(5).permits.available_permits(), 2);
+        let pool = endpoint.pool.get_or_init(|| create_pool(10));
+        let request_count = pool.permits.available_permits();
+        let connection_count = Arc::new(AtomicUsize::new(0));
+        // The server answers once the whole batch has arrived, so each request has its own connection.
+        let (barrier, counter) = (Arc::new(Barrier::new(request_count)), connection_count.clone());
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                counter.fetch_add(1, Ordering::Relaxed);
+                let (mut lines, barrier) = (BufReader::new(socket).lines(), barrier.clone());
+                tokio::spawn(async move {
+                    while let Ok(Some(line)) = lines.next_line().await {
+                        if line.is_empty() {
+                            barrier.wait().await;
+                            let response = b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n";
+                            lines.get_mut().write_all(response).await.unwrap();
+                        }
+                    }
+                });
+            }
+        });
+        for _ in 0..2 {
+            let send_request = |endpoint: Endpoint| async move {
+                endpoint.post_json("", None, Bytes::new(), Duration::from_secs(60)).await.unwrap();
+            };
+            let requests = (0..request_count).map(|_| send_request(endpoint.clone()));
+            JoinSet::from_iter(requests).join_all().await;
+            // Tasks of this single-threaded runtime return the connections to the pool.
+            for _ in 0..100 {
+                yield_now().await;
+            }
+        }
+        assert_eq!(connection_count.load(Ordering::Relaxed), request_count);
     }
 }
