@@ -6,6 +6,6 @@
 
 **Fix.** A pending approval takes precedence over an outage, so people can vote during it.
 
-**Cost.** The outage shows only after the approval. Until then each such call takes the whole timeout, and the gateway counts it as progress for the account's queue, as it did in the other order.
+**Cost.** The outage shows only after the approval. Until then each such call takes the whole timeout. At first that [prolonged the gateway's queue](pending-approvals-prolonged-an-outage-queue.md).
 
 **Test.** `test_stopped_cosigner_hides_no_pending_approval` failed without the fix.

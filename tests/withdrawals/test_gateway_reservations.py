@@ -1,9 +1,11 @@
 """A nonce stays with its payment across disconnects and restarts, and blocks no call needlessly."""
 
 import contextlib
+import socket
 import sqlite3
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from chains import ETHER
@@ -172,3 +174,18 @@ def test_first_attempt_does_not_block_its_fee_increase_after_a_restart(service):
 def expect_unblocked_account(service):
     withdrawal = service.build_withdrawal(1)
     service.assert_paid_once([withdrawal], [service.send_transaction(withdrawal)["result"]])
+
+
+@pytest.mark.parametrize("service", [5], indirect=True)
+def test_pending_approvals_do_not_prolong_the_queue_of_a_cosigner_outage(service):
+    """Otherwise each call waits for the whole timeout of every earlier one."""
+    withdrawals = [service.build_withdrawal(6 * ETHER) for _ in range(8)]
+    # A socket that does not listen refuses connections.
+    with socket.socket() as stopped, ThreadPoolExecutor(len(withdrawals)) as executor:
+        stopped.bind(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{stopped.getsockname()[1]}"
+        service.gateway.options += ["--cosigner-url", url]
+        service.restart_gateway()
+        errors = [answer["error"] for answer in executor.map(service.send_transaction, withdrawals)]
+    assert {error["data"]["code"] for error in errors} <= {"approval_pending", "unavailable"}
+    assert any("the earlier transactions" in error["message"] for error in errors)

@@ -196,10 +196,16 @@ impl Signer {
 
     async fn request_signature(&self, wallet: &Wallet, call: &Call) -> Result<SignedTransaction> {
         let transaction = call.request.build_transaction()?;
+        let start = Instant::now();
         let result =
             wallet.sign_transaction(std::slice::from_ref(&self.account), &transaction).await;
-        let is_outage =
-            |error: &Error| error.is_retryable() && !matches!(error, Error::ApprovalPending { .. });
+        let is_outage = |error: &Error| match error {
+            // It takes precedence over another co-signer's outage, which uses up most of the timeout.
+            Error::ApprovalPending { .. } => {
+                start.elapsed() > wallet.get_client().get_timeout() / 2
+            }
+            error => error.is_retryable(),
+        };
         if !result.as_ref().is_err_and(is_outage) {
             *self.progressed_at.lock() = Instant::now();
         }
