@@ -12,6 +12,6 @@
 
 **Cost.** A caller that shuts down its sending side gets no delayed response. That already held without pipelining.
 
-**Limit.** A FIN does not arrive while pipelined bytes fill the socket's receive buffer.
+**Limit.** A FIN does not arrive while pipelined bytes fill the socket's receive buffer. [A paused gateway](paused-gateway-missed-a-disconnect.md) can still miss the disconnect.
 
 **Test.** `disconnect_cancels_a_request_whatever_bytes_follow_it`.

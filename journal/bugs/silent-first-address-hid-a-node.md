@@ -18,4 +18,4 @@ A client cannot tell a silent address from a busy node within that time.
 `slow_handshake_starts_no_dial_to_the_next_address` rules out the attempt.
 
 **After the revert.** On a machine with 100 to 220 runnable threads for 32 cores, the burst with 2 addresses still failed in 3 of 5 runs, with up to 715 of 1,000 requests.
-The SDK from before the attempt failed there in 2 of 2 runs, with up to 748. With 1 address, none of 3 runs failed. The cause is unknown, no fix was tried, and no test shows it.
+The SDK from before the attempt failed there in 2 of 2 runs, with up to 748. That is [another bug](slow-lookup-multiplies-handshakes.md), which also occurs with 1 address.

@@ -12,7 +12,7 @@ use http_body_util::{Full, StreamBody};
 use hyper::body::Frame;
 use keymend_api::Resolver;
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -130,4 +130,30 @@ async fn disconnect_cancels_a_request_whatever_bytes_follow_it() {
         drop(stream);
         assert!(timeout(TIMEOUT, tokens[1].cancelled()).await.is_ok(), "suffix is {suffix:?}");
     }
+}
+
+/// After a pause of the process, one turn of the reactor delivers the disconnect and the handler's input.
+#[tokio::test]
+#[should_panic(expected = "known issue: a response outruns an earlier disconnect")]
+async fn disconnect_behind_further_bytes_cancels_a_request_that_can_finish() {
+    let (input, handler_socket) = UnixStream::pair().unwrap();
+    let (started, ended) = (StopToken::new(), StopToken::new());
+    let state = Arc::new((started.clone(), ended.clone(), handler_socket, AtomicBool::new(false)));
+    let address = start_server(state.clone(), |state, _| async move {
+        let (started, ended, socket, has_responded) = &*state;
+        started.cancel();
+        let _guard = ended.clone().drop_guard();
+        socket.readable().await.unwrap();
+        has_responded.store(true, Ordering::Relaxed);
+        Response::default()
+    });
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(b"GET / HTTP/1.1\r\n\r\n\r\n").await.unwrap();
+    started.cancelled().await;
+    input.writable().await.unwrap();
+    drop(stream);
+    input.try_write(&[0]).unwrap();
+    timeout(TIMEOUT, ended.cancelled()).await.unwrap();
+    let has_responded = state.3.load(Ordering::Relaxed);
+    assert!(!has_responded, "known issue: a response outruns an earlier disconnect");
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use keymend_sim_network::Link;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::fixture::*;
 use super::mock::{MockCluster, get_address};
@@ -67,6 +67,29 @@ async fn slow_handshake_starts_no_dial_to_the_next_address() {
     client.with_timeout(Duration::from_secs(1)).get_node_status(NodeId(1)).await.unwrap_err();
     assert!(timeout(Duration::ZERO, first.accept_socket()).await.is_ok());
     assert!(timeout(Duration::ZERO, second.accept_socket()).await.is_err());
+}
+
+/// S6: each further handshake lengthens the queue of a busy node.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a slow lookup causes simultaneous handshakes")]
+async fn slow_lookup_causes_one_handshake() {
+    let count_connections = async |lookup_duration| {
+        let cluster = MockCluster::start().await;
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        let mut listener = cluster.network.bind_listener(address);
+        let client = create_named_client(&cluster, &[], Duration::ZERO);
+        cluster.network.set_host("node-1.invalid:7400", &[address], lookup_duration);
+        client.shared.cluster.get_view().endpoints[&NodeId(1)].request_probe();
+        let (deadline, mut sockets) = (Instant::now() + Duration::from_secs(2), Vec::new());
+        while let Ok(Some(socket)) = timeout_at(deadline, listener.accept_socket()).await {
+            sockets.push(socket);
+        }
+        sockets.len()
+    };
+    assert_eq!(count_connections(Duration::ZERO).await, 1);
+    let connection_count = count_connections(Duration::from_secs(1)).await;
+    assert_ne!(connection_count, 0);
+    assert_eq!(connection_count, 1, "known issue: a slow lookup causes simultaneous handshakes");
 }
 
 #[tokio::test(start_paused = true)]
