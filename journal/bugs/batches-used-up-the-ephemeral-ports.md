@@ -10,7 +10,7 @@ A request also finishes its dial after it has taken another's connection, so a b
 
 **Fix.** One bound for open requests and idle connections: two fifths of the descriptors.
 
-**Cost.** With a limit of 1,024, a pool has 408 open requests instead of 768.
+**Cost.** With a limit of 1,024, a pool has 408 open requests instead of 768. [Several pools](cosigned-burst-used-all-descriptors.md) can still need all descriptors.
 
 **Tests.** `second_batch_reuses_all_connections_of_the_first` failed with the smaller idle bound. It replaces a test that asserted the two bounds.
 `test_burst_leaves_file_descriptors_to_its_program` counts the descriptors after a burst. No test measures their peak.

@@ -12,6 +12,8 @@ but the program could then open no file, and `AsyncClient.close` failed with "To
 **Rejected.** A shorter idle timeout, or fewer idle connections, would still exhaust the descriptors during the burst. A lower fixed bound would limit every client of a distant co-signer.
 
 **Cost.** None from a limit of 2,560. With 1,024, a client has 408 open requests for each co-signer, which carry 4,000 requests/s up to a latency of 102 ms.
-The bound is for each pool, so simultaneous bursts to three co-signers, or through three clients of one process, can still need all descriptors.
 
-**Test.** `test_burst_leaves_file_descriptors_to_its_program`.
+**Limit.** The bound is for each pool, and a burst briefly exceeds it. With a limit of 1,024, one pool peaked at 516 descriptors, and two co-signers caused `EMFILE` in 1 of 5 bursts. Three pools need all descriptors.
+A bound for the whole process would let one stalled co-signer block the requests to the others.
+
+**Test.** `test_burst_leaves_file_descriptors_to_its_program`. `test_bursts_of_three_clients_leave_file_descriptors` expects the failure of the limit.

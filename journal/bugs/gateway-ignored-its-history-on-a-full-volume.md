@@ -12,4 +12,6 @@
 
 **Cost.** Such a gateway serves no route until the volume is repaired or `--history-file` names another path. That includes a damaged file, and one that SQLite could create but cannot use in WAL mode.
 
+**Limit.** A model tester showed that another user's file is ignored on a full volume even if this gateway has written to it. The file does not record its writers, so only the owner tells it from a foreign one. Pass `--history-file` for such a file.
+
 **Test.** `test_gateway_does_not_start_without_its_earlier_payments`.

@@ -10,7 +10,7 @@
 
 **Rejected.** A duplicate of the socket would double the descriptors. Reading ahead would need a buffer for each connection, and a longer request would still fill it.
 
-**Cost.** A caller that shuts down its sending side gets no delayed response. That already held without pipelining.
+**Cost.** A caller that shuts down its sending side gets no delayed response. That already held without further bytes, and is new for a request with a trailing newline.
 
 **Limit.** A FIN does not arrive while pipelined bytes fill the socket's receive buffer. [A paused gateway](paused-gateway-missed-a-disconnect.md) can still miss the disconnect.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A pool may use two fifths. The first fix, three quarters for requests and one quarter for idle connections, [used up the ephemeral ports](batches-used-up-the-ephemeral-ports.md).
 
-**Cost.** Bursts through three pools of one process can need all descriptors.
+**Cost.** Bursts through two or more pools of one process can need all descriptors.
 
 **Limit.** With a limit of 1,024, the same symptoms return above 408 open requests. No fraction avoids both them and `EMFILE`, since each request needs a descriptor. A higher limit does.
 

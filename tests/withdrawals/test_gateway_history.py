@@ -549,3 +549,22 @@ def test_only_later_rows_displace_a_row_of_the_history(service, row_count, nonce
         assert "result" in service.send_transaction(withdrawal)
         stored_count = connection.execute("SELECT count(*) FROM transactions").fetchone()[0]
     assert stored_count == min(row_count, 10_000) + 1
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_many_high_nonces_delete_no_live_row(service):
+    service.withdraw_with_retries(service.build_withdrawal())
+    service.wait_for_reports()
+    with service.open_history() as connection:
+        connection.execute("BEGIN")
+        connection.executemany(
+            "INSERT INTO transactions SELECT account, ?, hash, is_reported, effect_hash, payment,"
+            " genesis_hash FROM transactions WHERE rowid = 1",
+            [(nonce.to_bytes(8, "big"),) for nonce in range(11_000, 11_600)],
+        )
+        connection.execute("COMMIT")
+        withdrawal = service.build_withdrawal(nonce=hex(11_600), gas=hex(21_000))
+        assert "result" in service.send_transaction(withdrawal)
+        rows = connection.execute("SELECT hash FROM transactions WHERE nonce = ?", [bytes(8)])
+        if not rows.fetchall():
+            raise KnownIssueError("the row of nonce 0 is deleted")

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import functools
 import json
 import os
@@ -26,6 +27,7 @@ from embit.psbt import PSBT
 from embit.transaction import SIGHASH, TransactionOutput
 from eth_account import Account
 from eth_account.messages import encode_defunct, encode_typed_data
+from gateway_service import KnownIssueError
 from local_cluster import TIMEOUT_S
 from processes import NAMESPACE
 from solders.system_program import transfer
@@ -591,3 +593,44 @@ def test_checkpoint_syncs_the_second_link_of_the_log(custodian):
         directory = cosigner.directory
         (listing,) = directory.with_suffix(".synced").glob(f"{directory.stat().st_ino}-*[0-9]")
         assert "-wal-checkpoint-" in listing.read_text()
+
+
+@pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="docs/known-issues.md")
+def test_bursts_of_three_clients_leave_file_descriptors(custodian):
+    """Each pool reads the low limit at its first request. The bursts run under the usual one."""
+    directory, limits = custodian.cluster.directory, resource.getrlimit(resource.RLIMIT_NOFILE)
+    paths, descriptor_limit = (directory / "cluster.json", directory / "client.key"), 400
+    arguments = custodian.ecdsa_key.key_id, build_ethereum_transaction(value=1)
+
+    async def count_added_descriptors(cosigner):
+        async with contextlib.AsyncExitStack() as stack:
+            clients = [
+                await stack.enter_async_context(
+                    AsyncClient.from_files(*paths, TIMEOUT_S, cosigner_urls=cosigner.url)
+                )
+                for _ in range(3)
+            ]
+            resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, limits[1]))
+            try:
+                for client in clients:
+                    await client.sign_ethereum_transaction(*arguments)
+            finally:
+                resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+            initial_count = len(os.listdir("/proc/self/fd"))
+            cosigner.process.send_signal(signal.SIGSTOP)
+            burst = asyncio.gather(
+                *(c.sign_ethereum_transaction(*arguments) for c in clients * 160)
+            )
+            for _ in range(300):
+                added_count = len(os.listdir("/proc/self/fd")) - initial_count
+                if added_count > descriptor_limit:
+                    break
+                await asyncio.sleep(0.1)
+            cosigner.process.send_signal(signal.SIGCONT)
+            await burst
+            return added_count
+
+    with custodian.start_cosigner(format_rule("ether", **ETHEREUM)) as cosigner:
+        added_count = asyncio.run(count_added_descriptors(cosigner))
+    if added_count > descriptor_limit:
+        raise KnownIssueError(f"the pools have opened {added_count} sockets")
