@@ -8,7 +8,7 @@ All 5 holders had erased a key whose cancellation was withheld, and one had no p
 **Fix.** If the holder verifies the cancellation again while at most 2 holders are silent, the mark expires 30 s later. A verification with 3 silent holders makes it permanent again.
 
 **Argument.** The repetition leaves the state of a first `cluster sync` with at most 2 silent holders, which sets no mark: 3 shares include one on a holder that the command reaches, and that holder protects the key.
-The 30 s cover the command's concurrent requests.
+The 30 s cover the command's concurrent requests, since it [also tries the nodes that missed its status query](overlapping-sync-ended-a-mark.md).
 
 **Limit.** As with a first `cluster sync`, holders that have peer links and that the command cannot reach are unprotected. The erasures still wait until somebody repeats the command.
 

@@ -292,9 +292,13 @@ impl Session {
         let (state, node_state) = (&self.initial_state, nodes.get_state());
         let is_destroyed = |key_id| node_state.get_key_status(key_id) == KeyStatus::Destroyed;
         if list_uncancelled_keys(state, &node_state).iter().any(is_destroyed) {
-            let statuses = nodes.cluster_status.iter().flat_map(|status| &status.statuses);
-            join_all(statuses.map(|(node_id, status)| {
-                nodes.client.upload_cancellation_proof(*node_id, state, &status.log_heads)
+            // A node that was silent for the status query can have returned since.
+            let node_ids = node_state.get_nodes().keys().filter(|id| !node_state.is_removed(**id));
+            join_all(node_ids.map(|node_id| {
+                let status =
+                    nodes.cluster_status.as_ref().and_then(|status| status.statuses.get(node_id));
+                let log_heads = status.map_or(&[][..], |status| &status.log_heads);
+                nodes.client.upload_cancellation_proof(*node_id, state, log_heads)
             }))
             .await;
         }

@@ -898,6 +898,22 @@ async fn undelivered_cancellation_of_a_restored_destruction_is_reported() {
     }
 }
 
+/// Node 4 resumes once node 1 has the cancellation, which is after the command's status queries.
+#[tokio::test(flavor = "multi_thread")]
+async fn withheld_cancellation_reaches_a_node_that_returns_after_the_status_query() {
+    let workspace = Workspace::new();
+    let (cluster, _, _) = lose_cancellation_of_restored_destruction(&workspace).await;
+    let has_cancellation = |node_id: u32| {
+        workspace.read_file(&format!("logs/node-{node_id}.log")).contains("withheld cancellation")
+    };
+    cluster.pause_node(NodeId(4)).unwrap();
+    let mut process = workspace.build_command("cluster sync --cluster lost.json").spawn().unwrap();
+    crate::support::wait_until("node 1 has the cancellation", || has_cancellation(1));
+    cluster.resume_node(NodeId(4)).unwrap();
+    assert_eq!(process.wait().unwrap().code(), Some(1));
+    crate::support::wait_until("node 4 has the cancellation", || has_cancellation(4));
+}
+
 /// T7: only node 1 runs during the synchronization, and it restarts before the others.
 #[tokio::test(flavor = "multi_thread")]
 async fn withheld_cancellation_prevents_the_erasure_until_a_later_destruction() {
