@@ -24,6 +24,8 @@ No running node knows whether the dead disk is a restored one with the third sha
 So only the operators can decide, and `--accept-key-loss` with the dead node ends the wait. The first fix is the alternative that was built, and it lets shares leave.
 
 **Open: two cells.** The guard counts the nodes without a count in each cell, and a growth can put the holders of a retired layout into two. A model tester removed 3 such shares in one retirement.
+An attempt also counted the recovered nodes without a count across all cells. It passed the test, and was undone: a status names no key, so any 3 restored nodes of a large cluster,
+with shares of different keys, would block a retirement for a waiting period. It also missed 2 such nodes beside a stopped one in another cell. A precise rule needs the versions' holders in the status, which is a new field.
 
 **Limits.** Nodes that are each restored only after the previous one's removal leave with their shares, as stopped nodes do. A suspended share whose period is counted, and whose erasure waits for a silent holder, delays no retirement. The backups from which the nodes were restored have these shares too.
 

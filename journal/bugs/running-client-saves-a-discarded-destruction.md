@@ -21,4 +21,4 @@ Those entries are ancestors of a new one, so the file needs them anyway. In all 
 If a discard has deleted a restriction, an enabling or a rotation, a running client returns the whole state, with every other discarded change. `cluster sync` then withholds them again. Programs of 0.2.0-alpha.4 still write everything back.
 
 **Tests.** `discarded_destruction_stays_out_of_the_file_of_a_running_client` was the expected failure, and now also covers a command's session. `running_client_completes_an_older_copy_of_its_file` guards the earlier behavior.
-`discarded_destruction_stays_out_of_the_file_beside_a_repeated_one` was an expected failure too. The tests whose names begin with `running_client_returns_a_lost` show the three regressions.
+`discarded_destruction_stays_out_of_the_file_beside_a_repeated_one` was an expected failure too. The tests whose names begin with `running_client_returns_a_lost` each failed without their correction.

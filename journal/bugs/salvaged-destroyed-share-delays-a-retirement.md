@@ -12,5 +12,6 @@ In the simulator the layout's guard then permitted the retirement with 1 or 2 sh
 With 2 shares on drained nodes and a third on a disk that awaits its salvage, the nodes see the same state as after a real erasure. The retirement would remove the 2, within the period that the nodes count for that very case.
 
 **Changed.** The refusal says that an erasure waits for the node, and names the remedies: wait, or stop the node, which is the operators' own decision to give that share up. `docs/reference/procedures.md` has the row.
+The hint also appears if that node counts only other keys, and only the manual names the remedy for a holder that has erased the key: another `cluster sync`.
 
 **Tests.** `last_share_of_a_destroyed_key_delays_no_retirement` expects the failure. `retirement_names_the_waiting_period_of_a_destroyed_key_and_ends_with_it` checks the refusal and its end.

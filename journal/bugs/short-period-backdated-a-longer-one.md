@@ -11,4 +11,4 @@ One change destroyed keys with periods of 15 s and 70 s, and a restore lost the 
 
 **Cost.** A clock that is ahead at a receipt again delays the erasure by its offset.
 
-**Test.** `clock_that_is_behind_after_a_short_period_ends_no_longer_period_of_the_same_change`.
+**Test.** `clock_that_is_behind_after_a_short_period_ends_no_longer_period_of_the_same_change` failed without the fix, and so did the tester's script.
