@@ -88,11 +88,15 @@ async fn bad_keys_affect_only_themselves() {
         |key_id: &&KeyId| !stopped_ids.iter().all(|id| get_holders(key_id).contains(id));
     let signing_ids: BTreeSet<_> = intact_ids.iter().filter(has_quorum).copied().collect();
     assert_eq!(sign_batch(&workspace, &key_ids), signing_ids);
-    assert_eq!(workspace.create_keys("--count 3").len(), 3);
+    let new_ids = workspace.create_keys("--count 3");
+    assert_eq!(new_ids.len(), 3);
+    // Every earlier key can have a stopped holder.
+    let all_ids = key_ids.iter().map(KeyId::to_string).chain(new_ids);
+    workspace.write_file("keys", String::from_iter(all_ids.map(|id| id + "\n")));
     let has_all_holders =
         |key_id: &&KeyId| stopped_ids.iter().all(|id| !get_holders(key_id).contains(id));
     let refresh = run_command(4, "key refresh --keys-from keys").remove(0);
-    assert_eq!(refresh["refreshed"], intact_ids.iter().filter(has_all_holders).count());
+    assert_eq!(refresh["refreshed"], 3 + intact_ids.iter().filter(has_all_holders).count());
     let manifest = format!("scheme,public_key,name\necdsa-secp256k1,{},other", compute_point(8));
     let import = format!("{} {APPROVAL}", workspace.prepare_proposal(&manifest));
     // The stopped nodes can hide a key, so no command may take a listing as complete.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
-use std::io::Read;
+use std::io::{Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -71,6 +71,18 @@ fn read_tree(path: &Path, inodes: &mut Inodes, files: &mut Vec<File>) -> u64 {
     inode
 }
 
+/// A process that another test forks has the descriptor until its `exec`, and a store would take its
+/// closing for a foreign write. It shares the lock too, so the second lock waits for it.
+fn write_and_close_file(path: &Path, content: &[u8]) {
+    let mut file = File::create(path).unwrap();
+    file.lock().unwrap();
+    file.write_all(content).unwrap();
+    drop(file);
+    let file = File::open(path).unwrap();
+    file.lock().unwrap();
+    file.unlock().unwrap();
+}
+
 fn write_tree(path: &Path, inode: u64, inodes: &Inodes, paths: &mut BTreeMap<u64, PathBuf>) {
     fs::create_dir(path).unwrap();
     for line in str::from_utf8(inodes.get(&inode).map_or(&[], Vec::as_slice)).unwrap().lines() {
@@ -81,7 +93,7 @@ fn write_tree(path: &Path, inode: u64, inodes: &Inodes, paths: &mut BTreeMap<u64
         } else if let Some(first_path) = paths.insert(inode, path.clone()) {
             fs::hard_link(first_path, path).unwrap();
         } else {
-            fs::write(path, inodes.get(&inode).map_or(&[][..], Vec::as_slice)).unwrap();
+            write_and_close_file(&path, inodes.get(&inode).map_or(&[], Vec::as_slice));
         }
     }
 }
