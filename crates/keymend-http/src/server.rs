@@ -141,15 +141,33 @@ async fn serve_connection<F: Future<Output = Response>>(
     );
     tokio::select! {
         biased;
-        _ = &mut connection => return,
-        _ = &mut disconnect => return,
+        () = run_until_disconnect(&mut connection, &mut disconnect, &answer_lock) => return,
         () = closure => connection.as_mut().graceful_shutdown(),
     }
     tokio::select! {
         biased;
-        _ = connection => {}
-        _ = disconnect => {}
+        () = run_until_disconnect(&mut connection, &mut disconnect, &answer_lock) => {}
         () = async { drop(answer_lock.acquire().await); sleep(WRITE_TIMEOUT).await } => {}
+    }
+}
+
+/// After a pause of the process, `disconnect` and the input of an open request are ready together, and
+/// the request must not finish. One that arrives with `disconnect` still gets an immediate response.
+async fn run_until_disconnect(
+    mut connection: impl Future + Unpin,
+    disconnect: impl Future,
+    answer_lock: &Semaphore,
+) {
+    tokio::select! {
+        biased;
+        _ = disconnect => {}
+        _ = &mut connection => return,
+    }
+    let has_open_request = answer_lock.available_permits() == 0;
+    tokio::select! {
+        biased;
+        _ = connection, if !has_open_request => {}
+        () = async {} => {}
     }
 }
 

@@ -11,7 +11,7 @@ use http::header::CONNECTION;
 use http_body_util::{Full, StreamBody};
 use hyper::body::Frame;
 use keymend_api::Resolver;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -134,7 +134,6 @@ async fn disconnect_cancels_a_request_whatever_bytes_follow_it() {
 
 /// After a pause of the process, one turn of the reactor delivers the disconnect and the handler's input.
 #[tokio::test]
-#[should_panic(expected = "known issue: a response outruns an earlier disconnect")]
 async fn disconnect_behind_further_bytes_cancels_a_request_that_can_finish() {
     let (input, handler_socket) = UnixStream::pair().unwrap();
     let (started, ended) = (StopToken::new(), StopToken::new());
@@ -155,5 +154,19 @@ async fn disconnect_behind_further_bytes_cancels_a_request_that_can_finish() {
     input.try_write(&[0]).unwrap();
     timeout(TIMEOUT, ended.cancelled()).await.unwrap();
     let has_responded = state.3.load(Ordering::Relaxed);
-    assert!(!has_responded, "known issue: a response outruns an earlier disconnect");
+    assert!(!has_responded, "the response preceded an earlier disconnect");
+}
+
+#[tokio::test]
+async fn request_that_arrives_with_its_half_close_gets_an_immediate_response() {
+    let address = start_server(Arc::new(()), |_, _| async { Response::default() });
+    // The server cannot run between these blocking calls.
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    io::Write::write_all(&mut stream, b"GET / HTTP/1.1\r\n\r\n\r\n").unwrap();
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    stream.set_nonblocking(true).unwrap();
+    let mut response = String::new();
+    let mut stream = TcpStream::from_std(stream).unwrap();
+    timeout(TIMEOUT, stream.read_to_string(&mut response)).await.unwrap().unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "response is {response:?}");
 }
