@@ -43,6 +43,26 @@ We then ran both SDKs against the same nodes: 48 machines with 2 cores and 12,00
 **Neither reproduces the thousands, and the new SDK is no better.** Its [probes of a whole zone](flapping-zone-and-many-clients.md) redial 16 nodes per client, which costs 2 to 3 s of CPU time per cut.
 That may have saturated a slower load machine, so it can be a regression; it is not shown. Probes without a redial were not built, because no run here could show their gain.
 
+## The main job at c0223909
+
+48 machines with 2 cores without AVX-512, with new keys in each run. The order was new, old, new, old, old, new. Later commits change no code of signing or repair in the nodes. All 600,000 rebuilt shares were equal, and all keys signed afterwards.
+
+| Measure | a082da2f | c0223909 |
+|---|---|---|
+| Late, of 461,000 beside a slow, cut, rebuilt and restarted zone; none failed | 25; 152; 1,757 | **202; 1; 1** |
+| Steal time of all machines, s | 876; 1,269; 827 | 933; 521; 745 |
+| The median in the first 13 s, ms | 11.0; 12.6; 16.6 | 9.9; 12.1; 10.8 |
+| Highest traffic with a zone cut off, MB/s | 438; 483; 456 | 348; 346; 358 |
+| The zone's last node has its shares, s | 1.4; 1.5; 1.1 | 1.3; 1.3; **1.9** |
+| It is ready, s | 11.5; 13.4; 13.8 | 3.4; 5.1; **15.2** |
+| After a power loss of all nodes: failed; slowest, s | 216, 0, 261; 7.4, 7.8, 7.3 | 0, 0, 0; 7.2, 5.0, 5.9 |
+| Node CPU per signature, µs | 3,718; 3,926; 3,665 | 3,740; 3,460; 3,690 |
+| Largest node, MB | 141; 148; 146 | **165; 160; 164** |
+| Creating 60,000 keys, s | 16.0; 15.2; 17.5 | 13.1; 15.5; 17.1 |
+
+`attribute-late` finds a healthy holder that lost a third of its cores for each of the 204. The hosts withheld less from the new commit, so the late counts show no gain.
+[The earlier runs](margin-results.md) of c59fdaa8 had up to 4,554. `zone-cut-8000.toml` ran once after the last run: 20,265 of 399,394 requests failed, and 5,714 more were late.
+
 ## Single runs of open bugs
 
 | Case | Result |
