@@ -9,7 +9,7 @@ use keymend_protocol::link::LinkMessage;
 use keymend_protocol::list::ListMessage;
 use keymend_protocol::message::Message;
 use keymend_protocol::reconcile::ReconcileMessage;
-use keymend_protocol::{Alarm, KeyId, NodeId};
+use keymend_protocol::{Alarm, KeyId, Limits, NodeId};
 use keymend_sim::{Cluster, ClusterOptions, Disk, Verdict};
 
 use crate::key_statuses::read_statuses;
@@ -321,7 +321,15 @@ fn first_listing_has_a_key_that_was_restored_to_a_retired_layout_in_cells_of_twe
 
 /// Grows a cell of 5 to 11, and creates a key. Returns it, with the first nodes and their earlier backups.
 fn create_key_after_growth() -> (Cluster, KeyId, [NodeId; 5], Vec<(NodeId, Disk)>) {
-    let (mut cluster, _, _, original) = start_with_key(5);
+    create_key_after_growth_with_limits(Limits::default())
+}
+
+fn create_key_after_growth_with_limits(
+    limits: Limits,
+) -> (Cluster, KeyId, [NodeId; 5], Vec<(NodeId, Disk)>) {
+    let mut cluster =
+        Cluster::start(ClusterOptions { node_count: 5, limits, ..Default::default() });
+    let original = cluster.create_key(Scheme::Ed25519).record.holders;
     cluster.run_for(SPREAD_TIME);
     let backups = take_backups(&cluster, &original);
     let added = [(); 6].map(|()| cluster.add_node());
@@ -372,6 +380,36 @@ fn restored_earlier_cell_omits_no_key_while_the_added_nodes_connect() {
     cluster.clear_frame_hook();
     cluster.run_for(2 * SECOND);
     assert_key_remembered(&mut cluster, original[0], key_id);
+}
+
+/// K3: a pull starts again on each new link, and its repeated pages do not count as progress.
+#[test]
+#[should_panic(expected = "known issue: repeated pulls end the wait for the added nodes")]
+fn restored_earlier_cell_omits_no_key_while_its_pulls_outlast_their_links() {
+    let is_omitted_during_pulls = |link_lifetime| {
+        let limits = Limits { state_page_bytes: 1, link_lifetime, ..Limits::default() };
+        let (mut cluster, key_id, original, backups) = create_key_after_growth_with_limits(limits);
+        cluster.set_frame_hook(move |sender, _, frame| match frame.message {
+            Message::Link(LinkMessage::Changes { .. }) if !original.contains(&sender) => {
+                Verdict::Delay(4 * SECOND)
+            }
+            _ => Verdict::Deliver,
+        });
+        restore_nodes(&mut cluster, &backups, &original);
+        let has_omitted = (0..60).any(|_| {
+            cluster.run_for(SECOND);
+            is_omitted(&mut cluster, original[0], key_id)
+        });
+        cluster.clear_frame_hook();
+        cluster.run_for(10 * SECOND);
+        assert_key_remembered(&mut cluster, original[0], key_id);
+        has_omitted
+    };
+    assert!(!is_omitted_during_pulls(Limits::default().link_lifetime), "default link_lifetime");
+    assert!(
+        !is_omitted_during_pulls(30 * SECOND),
+        "known issue: repeated pulls end the wait for the added nodes"
+    );
 }
 
 /// K3: a disk without keys can be a backup too.
