@@ -552,6 +552,33 @@ fn deferred_replacement_applies_once_a_second_peer_returns() {
     });
 }
 
+/// T3, T12: the write of the approval fails, and the process ends before it repeats that write.
+#[test]
+#[should_panic(expected = "known issue: a node with a share defers its own approval")]
+fn replacement_serves_after_a_restart_with_a_share_and_no_stored_approval() {
+    let (mut cluster, key) = start_nodes(5);
+    let node_id = NodeId(5);
+    cluster.destroy_node(node_id);
+    cluster.start_blank_node(node_id);
+    cluster.run_for(SECOND);
+    cluster.set_disk_step_time(node_id, SECOND / 10_000);
+    cluster.set_disk_full(node_id, true);
+    cluster.approve_node(node_id);
+    cluster.run_for(SECOND / 2_000);
+    cluster.set_disk_full(node_id, false);
+    cluster.wait_until("the share is stored", |cluster| {
+        cluster.get_stored_entry(node_id, key.record.key_id).is_some()
+    });
+    cluster.restart_node(node_id);
+    let is_serving =
+        |cluster: &Cluster| cluster.get_node(node_id).get_state() == NodeState::Serving;
+    assert!(
+        cluster.run_until(60 * SECOND, is_serving),
+        "known issue: a node with a share defers its own approval: state {:?}",
+        cluster.get_node(node_id).get_state()
+    );
+}
+
 /// T8: `node approve` waits for a replacement by this time, however late its approval is delivered.
 #[test]
 fn node_reports_when_it_has_got_its_approval() {
