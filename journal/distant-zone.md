@@ -69,4 +69,4 @@ On 8 cores of a busy machine, without LTO:
 | `small/three-disks`, one run | No request with a quorum was late. A recovery took 3.7 s, against the limit of 3 s, with 5.4 s of steal time |
 | `gray-failures/zone-flapping`, one run | It passed with at most 213 ms, so it has not reproduced the [2 late HTTP requests](promise-check.md) |
 
-`separate/zone-cut-8000` has not run.
+`separate/zone-cut-8000` [fails](final-check.md#the-main-job-at-c0223909).

@@ -63,6 +63,24 @@ That may have saturated a slower load machine, so it can be a regression; it is 
 `attribute-late` finds a healthy holder that lost a third of its cores for each of the 204. The hosts withheld less from the new commit, so the late counts show no gain.
 [The earlier runs](margin-results.md) of c59fdaa8 had up to 4,554. `zone-cut-8000.toml` ran once after the last run: 20,265 of 399,394 requests failed, and 5,714 more were late.
 
+## One machine
+
+32 EPYC cores without IFMA, alternating with a082da2f. [performance.md](../docs/reference/performance.md) has `brief`, at 49b6fbd2. No run had an alarm or a lost key.
+
+| Scenario | Measure | a082da2f | This release |
+|---|---|---|---|
+| `large-rebuild`, with keys dealt offline, at 49b6fbd2 | Rebuild, s; none late | 0.88; 0.89; 0.96 | **1.04; 1.24; 1.15** |
+| `zone-rebuild-burst`, likewise | Late, of 134,971 | 0; 1,069; 14 | **149; 1,700; 46** |
+| | Steal time, s | 2; 63; 3 | 1; 23; 1 |
+| | All are ready, s | 9.0; 9.9; 9.7 | 3.9; 4.8; 3.7 |
+| `combined/main-job`, at 5a64b7db | Late or failed, of 65,881 | 33,993; 38,559; 2,439 | 34,918; 3,160; 491 |
+| | Steal time, s | 190; 246; 55 | 236; 87; 0 |
+| `large/three-cells`, likewise | Late or failed, of 24,014 | 19,982; 3,920; 256 | 18,062; 35; 81 |
+| | Steal time, s | 168; 33; 0 | 124; 19; 0 |
+
+The last two scenarios ran on a contended host, so only their last runs say much: both fail without steal time too. `zone-rebuild-burst` was worse in each pair, as [before](margin-results.md#one-machine).
+Its first late request comes within 0.9 s of the replacements' start, which fits their earlier setups, but that was not measured. Neither was the cause of the slower rebuild. `thousand-nodes-mix` did not run.
+
 ## Single runs of open bugs
 
 | Case | Result |

@@ -13,7 +13,7 @@ The current nodes 10 and 11, which layout 1 lacks, linked with them within 2.5 s
 
 The default limits are pages of 256 KiB and links of one hour. With them, the state needs several pages, and the links must repeatedly end before the last one.
 
-**Not a regression.** The condition is from 97f01eeb, which precedes a5e72c22. `pull.rs`, `staging.rs` and `startup.rs` have not changed since a5e72c22. The seed was not replayed at that commit.
+**Not a regression.** The condition is from 97f01eeb, which precedes a5e72c22. `pull.rs`, `staging.rs` and `startup.rs` have not changed since a5e72c22. The seed fails there with the same trace hash.
 
 **Related.** This is a further trigger of [the omission by a restored majority](simulator-restored-a-majority-of-an-earlier-cell.md). Its open case needs isolated nodes, whereas these nodes have evidence of a later state, so the checker is right.
 Seed 1000205005166 is that open case: 3 of 7 nodes are restored to a layout of 5, all 4 others are stopped, and a listing omits the key 3 s later.

@@ -11,14 +11,15 @@ If the file refuses an addition, it lacks that change's history, as when an olde
 
 **Regression.** A second model tester restored the nodes and a client's file to the same state. The next entry fitted that file, which no longer regained a revocation that the client knew.
 The first correction gave the whole state to a file that lacked a restriction or a rotation, and no destruction. A third model tester then lost a `key enable`, so that the cancelled key was erased, and a revocation beside a lost destruction.
-Now a file that lacks a restriction, an enabling or a rotation gets the whole state, whatever else it lacks. That is the behavior from before the fix.
+A fourth lost a policy and a withdrawn permission, so that a client signed again.
+Now a file that lacks a restriction, an enabling, a rotation, a policy or a client's record gets the whole state, whatever else it lacks. That is the behavior from before the fix.
 
 **Two discarded destructions.** If the first was then completed with another file, the client's file refused the next entry, and got the whole state with the second destruction.
 After a refusal, the program now adds the ancestors of the new entries and the changes that those list. It keeps that result only if the file then refuses nothing and still lacks a destruction, and the rule above does not apply.
 Those entries are ancestors of a new one, so the file needs them anyway. In all other cases the result is unchanged.
 
-**Cost.** Any other older copy that fits the nodes' next entry cannot be told from a discard. It regains a change, such as a policy, only with its entry, or from another program.
-If a discard has deleted a restriction, an enabling or a rotation, a running client returns the whole state, with every other discarded change. `cluster sync` then withholds them again. Programs of 0.2.0-alpha.4 still write everything back.
+**Cost.** Any other older copy that fits the nodes' next entry cannot be told from a discard. It regains another change, such as a layout, only with its entry, or from another program.
+If a discard has deleted one of the kinds above, a running client returns the whole state, with every other discarded change. `cluster sync` then withholds them again. Programs of 0.2.0-alpha.4 still write everything back.
 
 **Tests.** `discarded_destruction_stays_out_of_the_file_of_a_running_client` was the expected failure, and now also covers a command's session. `running_client_completes_an_older_copy_of_its_file` guards the earlier behavior.
 `discarded_destruction_stays_out_of_the_file_beside_a_repeated_one` was an expected failure too. The tests whose names begin with `running_client_returns_a_lost` each failed without their correction.

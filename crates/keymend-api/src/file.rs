@@ -211,12 +211,15 @@ impl ClusterFile {
 }
 
 /// T6: returns whether `stored` lacks a restriction, a cancellation or a rotation of `state`.
+/// Every record of a client or a policy counts, since it can restrict.
 /// A discard keeps those that can be delivered, so an older copy has then replaced the file.
 fn has_lost_restriction(stored: &ClusterState, state: &ClusterState) -> bool {
     list_lost_changes(stored, state).iter().any(|change| {
         change.is_restriction()
             || matches!(change, Change::Rotation { .. })
             || has_key_status(change, KeyStatus::Enabled)
+            || (change.get_records().iter())
+                .any(|record| matches!(record, Record::Client(_) | Record::Policy(_)))
     })
 }
 

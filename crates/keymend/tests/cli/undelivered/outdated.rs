@@ -715,6 +715,16 @@ async fn running_client_returns_a_lost_revocation_beside_a_lost_destruction() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn running_client_returns_a_lost_policy_to_its_restored_file() {
+    let cosigner = Workspace::new().run_command("client keygen cosigner.key");
+    let policy = format!("policy set --namespace default --cosigner {cosigner}");
+    let (state, _) = save_after_lost_commands(&[&policy, "key destroy KEY"]).await;
+    let changes = state.get_changes().values().map(|signed| signed.parse_body().unwrap());
+    let mut records = changes.flat_map(|change| change.get_records().to_vec());
+    assert!(records.any(|record| matches!(record, Record::Policy(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn running_client_returns_a_lost_cancellation_to_its_restored_file() {
     let (state, key_id) = save_after_lost_commands(&["key enable KEY"]).await;
     assert_eq!(state.get_key_status(&key_id), KeyStatus::Enabled);
