@@ -157,6 +157,31 @@ async fn disconnect_behind_further_bytes_cancels_a_request_that_can_finish() {
     assert!(!has_responded, "the response preceded an earlier disconnect");
 }
 
+/// After a pause of the process, a runnable handler precedes the next turn of the reactor.
+#[tokio::test]
+#[should_panic(expected = "known issue: a runnable handler outruns an earlier disconnect")]
+async fn disconnect_cancels_a_request_whose_handler_is_runnable() {
+    let tokens = [(); 3].map(|()| StopToken::new());
+    let [started, resumed, ended] = tokens.clone();
+    let state = Arc::new((tokens, AtomicBool::new(false)));
+    let address = start_server(state.clone(), |state, _| async move {
+        let ([started, resumed, ended], has_responded) = &*state;
+        started.cancel();
+        let _guard = ended.clone().drop_guard();
+        resumed.cancelled().await;
+        has_responded.store(true, Ordering::Relaxed);
+        Response::default()
+    });
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+    started.cancelled().await;
+    drop(stream);
+    resumed.cancel();
+    timeout(TIMEOUT, ended.cancelled()).await.unwrap();
+    let has_responded = state.1.load(Ordering::Relaxed);
+    assert!(!has_responded, "known issue: a runnable handler outruns an earlier disconnect");
+}
+
 #[tokio::test]
 async fn request_that_arrives_with_its_half_close_gets_an_immediate_response() {
     let address = start_server(Arc::new(()), |_, _| async { Response::default() });
