@@ -1,5 +1,25 @@
 # The final check of 0.2.0-alpha.5
 
+## The checks
+
+After c9d26160, only the HTTP server's disconnects, the upload of a cancellation and the saving of a cluster file changed. The machine was overloaded throughout, with a load average of 100 to 200 on 32 cores.
+
+| Check | Commit | Result |
+|---|---|---|
+| A model tester's record of clients under faults, 9 seeds | c9d26160; one at e8a7c877 | No violation in 146,106 calls and 190,382 comparisons of share hashes, beside 144 disk faults, 26 power losses and 81 link faults. The checker found each of 4 planted errors. Latency was not judged |
+| The 105 scripts of the bugs of a082da2f | c9d26160 | 101 pass. Three timed out in their set-up, and one in a listing of 500,000 keys after its recovery had ended |
+| The 98 scripts of the bugs of b1e4f9b | c9d26160 | 89 pass. Eight fail their set-up at a082da2f too, and their adapted copies pass at e8a7c877. One batch gets `overloaded` on starved cores, and passes at a raised priority |
+| `scenarios/leak-scan.toml` | e8a7c877 | No leak of 56,983 secrets, and all 118 planted ones found |
+| An upgrade from each of the 6 released commits, by a model tester's script | e8a7c877 | All keys sign, and all stored files are read. For a082da2f the script fails one check: it continues an open import after the restart without the documented `import open` and `import deal` |
+| `mutations/run` | a5e72c22 | 733 of 743 killed, and the [10 survivors repaired](mutations.md). Of the 212 that later commits affected, 147 ran again |
+| 200,000 new seeds | c9d26160 | **5 fail**, and so do they at a5e72c22 |
+
+| Seeds | Known issue |
+|---|---|
+| 1000205005166, 1000205039600, 1000205044213 | [An isolated majority of an earlier cell omits a key](bugs/simulator-restored-a-majority-of-an-earlier-cell.md). The last two were classified from their faults alone |
+| 205056543 | [Repeated pulls end the start check](bugs/repeated-pulls-ended-the-start-check.md) |
+| 205089475 | [A share is durable before its approval](bugs/share-was-durable-before-its-approval.md) |
+
 ## Questions that need separate machines
 
 1. The start of a cell, the audit log's events, the probes of refused keys and the SDK have changed since c59fdaa8, the last commit that ran on 48 machines.

@@ -16,4 +16,6 @@ but the program could then open no file, and `AsyncClient.close` failed with "To
 **Limit.** The bound is for each pool, and a burst briefly exceeds it. With a limit of 1,024, one pool peaked at 516 descriptors, and two co-signers caused `EMFILE` in 1 of 5 bursts. Three pools need all descriptors.
 A bound for the whole process would let one stalled co-signer block the requests to the others.
 
+A model tester then saw EMFILE with only two co-signers, in the first burst of 4 of 6 runs.
+
 **Test.** `test_burst_leaves_file_descriptors_to_its_program`. `test_bursts_of_three_clients_leave_file_descriptors` expects the failure of the limit.

@@ -18,7 +18,7 @@ Now a file that lacks a restriction, an enabling, a rotation, a policy or a clie
 After a refusal, the program now adds the ancestors of the new entries and the changes that those list. It keeps that result only if the file then refuses nothing and still lacks a destruction, and the rule above does not apply.
 Those entries are ancestors of a new one, so the file needs them anyway. In all other cases the result is unchanged.
 
-**Cost.** Any other older copy that fits the nodes' next entry cannot be told from a discard. It regains another change, such as a layout, only with its entry, or from another program.
+**Cost.** Any other older copy that fits the nodes' next entry cannot be told from a discard. It regains another change, such as a layout, a node's replacement or a recovery set, only with its entry, or from another program.
 If a discard has deleted one of the kinds above, a running client returns the whole state, with every other discarded change. `cluster sync` then withholds them again. Programs of 0.2.0-alpha.4 still write everything back.
 
 **Tests.** `discarded_destruction_stays_out_of_the_file_of_a_running_client` was the expected failure, and now also covers a command's session. `running_client_completes_an_older_copy_of_its_file` guards the earlier behavior.
