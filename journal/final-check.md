@@ -2,12 +2,12 @@
 
 ## The checks
 
-After c9d26160, only the HTTP server's disconnects, the upload of a cancellation and the saving of a cluster file changed. The machine was overloaded throughout, with a load average of 100 to 200 on 32 cores.
+After c9d26160, only the HTTP server's disconnects, the upload of a cancellation, the saving of a cluster file and [the guard of a forwarded signature](bugs/unrelated-change-refused-a-forwarded-signature.md) changed. The machine was overloaded throughout, with a load average of 100 to 200 on 32 cores.
 
 | Check | Commit | Result |
 |---|---|---|
 | A model tester's record of clients under faults, 9 seeds | c9d26160; one at e8a7c877 | No violation in 146,106 calls and 190,382 comparisons of share hashes, beside 144 disk faults, 26 power losses and 81 link faults. The checker found each of 4 planted errors. Latency was not judged |
-| The 105 scripts of the bugs of a082da2f | c9d26160 | 101 pass. Three timed out in their set-up, and one in a listing of 500,000 keys after its recovery had ended |
+| The 105 scripts of the bugs of a082da2f | c9d26160 | 101 pass. Three timed out in their set-up, and one in a listing of 500,000 keys after its recovery had ended. These 4 pass at a raised priority, with the optimized build of c0223909 |
 | The 98 scripts of the bugs of b1e4f9b | c9d26160 | 89 pass. Eight fail their set-up at a082da2f too, and their adapted copies pass at e8a7c877. One batch gets `overloaded` on starved cores, and passes at a raised priority |
 | `scenarios/leak-scan.toml` | e8a7c877 | No leak of 56,983 secrets, and all 118 planted ones found |
 | An upgrade from each of the 6 released commits, by a model tester's script | e8a7c877 | All keys sign, and all stored files are read. For a082da2f the script fails one check: it continues an open import after the restart without the documented `import open` and `import deal` |
@@ -65,7 +65,7 @@ That may have saturated a slower load machine, so it can be a regression; it is 
 
 ## The main job at c0223909
 
-48 machines with 2 cores without AVX-512, with new keys in each run. The order was new, old, new, old, old, new. Later commits change no code of signing or repair in the nodes. All 600,000 rebuilt shares were equal, and all keys signed afterwards.
+48 machines with 2 cores without AVX-512, with new keys in each run. The order was new, old, new, old, old, new. Of the nodes' signing and repair, only the guard of a forwarded signature changed later. All 600,000 rebuilt shares were equal, and all keys signed afterwards.
 
 | Measure | a082da2f | c0223909 |
 |---|---|---|

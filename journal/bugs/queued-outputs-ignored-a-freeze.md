@@ -12,7 +12,7 @@ Revocations, expiries, policies, disabled keys and exported dealings had the sam
 
 **Argument.** Every output leaves through `poll_action`, and a change is in the node's state before it is stored. So an output that follows a stored freeze sees another digest than any authorization before that freeze.
 The guard only turns outputs into refusals that the same checks could have sent earlier, and the nonce is consumed either way. Peers choose the IDs of attempts and routes. If two pending outputs share one, neither
-uses the other's request: any change refuses them with `unavailable`. The same holds for a forwarded signature that waits. An expiry is enforced at most 100 ms late.
+uses the other's request: any change refuses them with `unavailable`. An expiry is enforced at most 100 ms late.
 
 | Option | Verdict |
 |---|---|

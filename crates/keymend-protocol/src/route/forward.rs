@@ -17,6 +17,7 @@ use crate::key::NameVotes;
 use crate::key::VersionId;
 use crate::link::HEARTBEAT_INTERVAL;
 use crate::peer_health::PeerHealth;
+use crate::release_guard::ReleasePurpose;
 use crate::schedule::{Timer, TimerId};
 use crate::verdict::{Denial, KeyEvidence};
 use crate::{Context, Counter, Instant, NodeId};
@@ -376,6 +377,19 @@ impl Routes {
             && error.code.is_retryable()
         {
             context.log_request(&route.request, &route.requester.call, || error.message.clone());
+        }
+        // T9: it can wait behind this node's own signatures, and is then authorized again.
+        if let (Ok(Response::Signature(output)), Operation::Sign(arguments)) =
+            (&result, &route.request.item.operation)
+        {
+            let (key_id, namespace) = (arguments.key_id, output.descriptor.namespace);
+            let request = route.request.into();
+            let guard = context.create_release_guard(ReleasePurpose::Signature {
+                request,
+                key_id,
+                namespace,
+            });
+            context.releases.guard_output(route.requester.origin.into(), 0, guard);
         }
         context.send_response(route.requester, result);
     }

@@ -350,6 +350,33 @@ fn unrelated_change_during_an_audit_sync_refuses_no_output() {
 }
 
 #[test]
+fn forwarded_signature_that_waits_is_refused_only_by_a_change_that_restricts_it() {
+    for (target, is_signed) in [(FreezeTarget::Backup, true), (FreezeTarget::Cluster, false)] {
+        let mut cluster = keymend_sim::Cluster::with_node_count(6);
+        let keys = [(); 12].map(|()| cluster.create_key(Scheme::Ed25519));
+        let mut nodes = cluster.list_nodes().into_iter();
+        let entry_id = nodes.find(|id| !keys[0].record.holders.contains(id)).unwrap();
+        let own_key = keys.iter().find(|key| key.record.holders.contains(&entry_id)).unwrap();
+        cluster.run_for(Duration::from_secs(3));
+        let timing = AuditTiming { write_time: Duration::ZERO, sync_time: Duration::from_secs(1) };
+        cluster.set_audit_timing(entry_id, timing);
+        cluster.send_sign_request(entry_id, own_key);
+        cluster.run_for(Duration::from_millis(10));
+        let handle = cluster.send_sign_request(entry_id, &keys[0]);
+        cluster.run_for(Duration::from_millis(20));
+
+        let (key, frozen_at_ms) = (&cluster.get_operator_keys()[2], cluster.get_unix_ms());
+        let freeze =
+            Freeze { target, operator: key.get_public_key(), frozen_at_ms, reason: String::new() };
+        let mut signed = cluster.get_cluster_state().create_freeze(freeze);
+        signed.add_approval(key);
+        assert!(cluster.publish_proposal(&signed));
+        let result = cluster.wait_for_reply(handle).result;
+        assert_eq!(result.is_ok(), is_signed, "{:?}", result.err());
+    }
+}
+
+#[test]
 fn status_reports_the_expiry_of_a_client_without_a_later_key() {
     let mut fixture = Fixture::new(Scheme::Ed25519);
     let now_ms = fixture.cluster.get_unix_ms();
