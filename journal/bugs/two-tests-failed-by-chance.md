@@ -7,6 +7,8 @@
 - `one_key_opens_all_content_after_a_power_loss_at_any_sync` writes a share file and opens it in the test's process. A child that another test had forked closed its copy of the writable descriptor after the store
   had begun to watch the file, which counts as a foreign write. The test now waits for those copies through a file lock.
 
+In a later run, `lose_new_key` read the status of a restarted node before it listened. Its poll now continues after such a failure.
+
 ## An offline command that takes over 5 s
 
 `every_further_restriction_outdates_a_proposed_grant` failed once at a load average of several hundred, in a build without optimization: `key disable --offline` exited with 1.

@@ -43,8 +43,12 @@ pub async fn lose_new_key(
         });
         fs::copy(get_path(node_id, "data/shares"), get_path(node_id, "backup")).unwrap();
     }
-    let get_recovery =
-        |node_id: NodeId| workspace.run_json(&format!("node status {node_id}"))["recovery"].take();
+    // It is null while a restarted node has yet to listen.
+    let get_recovery = |node_id: NodeId| {
+        let output = workspace.build_command(&format!("node status {node_id} --json")).output();
+        let status = serde_json::from_slice::<Value>(&output.unwrap().stdout);
+        status.unwrap_or_default()["recovery"].take()
+    };
     let count_unrecoverable = |node_id| get_recovery(node_id)["unrecoverable"].as_u64().unwrap();
     let earlier_counts: BTreeMap<_, _> =
         cluster.get_node_ids().into_iter().map(|id| (id, count_unrecoverable(id))).collect();
